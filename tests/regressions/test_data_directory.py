@@ -326,118 +326,10 @@ def restore_backup_with_wipe(network, backup_path, fault, stop_network):
 
 
 @pytest.mark.open_bug("the launch has undone the restore")
-def test_restore_of_earlier_release_keeps_log_of_wiped_node(network, tmp_path):
+def test_restore_of_killed_network_keeps_log_of_wiped_node(network, tmp_path):
     restore_backup_with_wipe(network, tmp_path / "backup", ["gateway_crash"], network.kill_nodes)
-    remove_empty_nodes_field(network)
-    assert network.launch_nodes().returncode == 0, "the launch has undone the restore, and failed"
-    assert network.read_values() == list(range(10)), "the launch has undone the restore"
-
-
-def remove_empty_nodes_field(network):
-    history = json.loads((path := network.directory / "history.json").read_text())
-    del history["empty_nodes"]
-    path.write_text(json.dumps(history))
-
-
-def convert_to_running_snapshot(network):
-    """An atomic snapshot of a running network differs from a killed one only in `liveness.bin`."""
-    path = network.directory / "liveness.bin"
-    running_content = path.read_bytes()
-    network.kill_nodes()
-    path.write_bytes(running_content)
-
-
-def read_logs(network):
-    return {path: path.read_bytes() for path in network.directory.glob("*/*/chain.log")}
-
-
-def assert_leftover_refusal(network, node_directory):
-    expected_logs = read_logs(network)
-    assert network.run_command("audit").returncode == 2
-    for _ in range(2):
-        assert f"delete {node_directory} to" in network.launch_nodes().stderr, "the launch has undone the restore"
-    assert read_logs(network) == expected_logs
-
-
-@pytest.mark.parametrize("is_killed", [True, False], ids=["killed", "running"])
-@pytest.mark.parametrize(
-    ("fault", "node_path"), [(["gateway_crash"], "gateways/0"), (["crash", "--validators", 3], "validators/3")]
-)
-def test_restore_of_killed_network_keeps_log_of_wiped_node(network, tmp_path, fault, node_path, is_killed):
-    stop_network = network.kill_nodes if is_killed else lambda: convert_to_running_snapshot(network)
-    restore_backup_with_wipe(network, tmp_path / "backup", fault, stop_network)
-    assert_leftover_refusal(network, network.directory / node_path)
-    shutil.rmtree(network.directory / node_path)
     network.assert_launch()
-    assert network.read_values() == list(range(10))
-
-
-@pytest.mark.parametrize("resolution", ["new_directory", "declaration", "edited_history"])
-def test_launch_keeps_log_of_node_that_restarted_during_copy(network, create_network, resolution):
-    """The copy reads the gateway's directory last, after its wipe has ended."""
-    copy = create_network("copy")
-    network.save_values(range(10))
-    network.inject_fault("gateway_crash", disk="wipe")
-    convert_to_running_snapshot(network)
-    shutil.copytree(network.directory, copy.directory)
-    network.start_nodes()
-    network.save_values(range(10, 20))
-    network.stop_nodes()
-    shutil.copytree(network.directory / "gateways/0", copy.directory / "gateways/0")
-    if resolution != "new_directory":
-        (copy.directory / "liveness.bin").unlink()
-        assert_leftover_refusal(copy, copy.directory / "gateways/0")
-    if resolution == "declaration":
-        (copy.directory / "running-copy").touch()
-    if resolution == "edited_history":
-        remove_empty_nodes_field(copy)
-    with (copy.directory / "gateways/0/chain.log").open("rb") as log:
-        # The gateway may not have fetched a later block's payloads, and only a running copy may drop that block.
-        error = copy.launch_nodes().stderr
-        if resolution == "edited_history" and "running-copy" in error:
-            (copy.directory / "running-copy").touch()
-            error = copy.launch_nodes().stderr
-        assert copy.descriptor, error
-        assert os.fstat(log.fileno()).st_nlink == 1, "the launch removed the log"
-    assert copy.read_values()[:10] == list(range(10))
-
-
-def test_history_lists_wiped_node_only_until_its_restart(network):
-    def read_empty_nodes():
-        return json.loads((network.directory / "history.json").read_text())["empty_nodes"]
-
-    fault_id = network.inject_fault("gateway_crash", disk="wipe")
-    assert len(read_empty_nodes()) == 1
-    network.end_fault(fault_id)
-    network.kill_nodes()
-    assert read_empty_nodes() == []
-
-
-def test_restore_of_machines_keeps_log_of_wiped_node(start_cluster):
-    def stop_machines():
-        for machine in cluster.machines:
-            machine.launcher.communicate()
-            machine.launcher = None
-
-    cluster = start_cluster(2, validator_count=4)
-    cluster.save_values(range(10))
-    cluster.inject_fault("gateway_crash", disk="wipe")
-    stop_machines()
-    for machine in cluster.machines:
-        shutil.copytree(machine.directory, machine.directory.with_suffix(".backup"))
-    cluster.start_machines(cluster.machines)
-    cluster.wait_for_ready()
-    cluster.save_values(range(10, 20))
-    stop_machines()
-    for machine in cluster.machines:
-        shutil.copytree(machine.directory.with_suffix(".backup"), machine.directory, dirs_exist_ok=True)
-
-    node_directory = cluster.machines[0].directory / "gateways/0"
-    assert f"delete {node_directory} to" in str(cluster.machines[0].boot_machine())
-    shutil.rmtree(node_directory)
-    cluster.start_machines(cluster.machines)
-    cluster.wait_for_ready()
-    assert cluster.read_values() == list(range(10))
+    assert network.read_values() == list(range(10)), "the launch has undone the restore"
 
 
 def test_audit_of_restored_killed_network_reports_loss(start_network, tmp_path):
@@ -562,3 +454,11 @@ def test_restore_over_upgrade_keeps_stale_owner_file(start_network, tmp_path):
     shutil.copytree(backup, network.directory, dirs_exist_ok=True)
     network.assert_launch()
     assert network.read_values() == [0, 1, 2]
+
+
+def test_export_to_descriptor_changes_network_file(network):
+    network.stop_nodes()
+    expected_content = (path := network.directory / "genesis.json").read_bytes()
+    result = run_process("sh", "-c", '"$@" 3>>"$0"', path, *network.build_command("export", "/dev/fd/3"))
+    assert path.read_bytes() == expected_content
+    assert "belongs to a network's data" in result.stderr

@@ -58,7 +58,7 @@ pub struct MachineHistory {
     /// Set from a launch on one machine until the clean stop of a network that has become ready.
     #[serde(default)]
     pub lacks_clean_stop: bool,
-    /// The nodes that were wiped since the last launch, are down and have no log.
+    /// The wiped nodes that had no log when a network on one machine stopped, until its next launch.
     #[serde(default)]
     pub empty_nodes: BTreeSet<Peer>,
 }

@@ -36,7 +36,6 @@ use wildgate_node::working_directory::expand_working_directory;
 use wildgate_types::Peer;
 
 use crate::findings::FindingState;
-use crate::leftover_logs::check_leftover_logs;
 use crate::limits::check_stored_validators;
 use crate::liveness_file::record_launch;
 use crate::log_alignment::prepare_logs;
@@ -194,9 +193,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
         settings.count_required_descriptors(),
         settings.scenario.get_node_count(Role::Validator),
     )?;
-    if settings.is_spread() {
-        check_leftover_logs(data_dir, &mut history)?;
-    } else {
+    if !settings.is_spread() {
         prepare_logs(
             data_dir,
             request.from_dir.as_ref().unwrap_or(data_dir),

@@ -98,15 +98,14 @@ pub(crate) fn prepare_logs(
     history: &mut MachineHistory,
 ) -> Result<()> {
     let previous = NetworkDescriptor::read_from(source_dir.get_path()).ok();
-    let has_clean_stop = !std::mem::replace(&mut history.lacks_clean_stop, true);
     // After an unclean stop of a release up to 0.3.0, only the descriptor shows that.
-    let was_stopped =
-        has_clean_stop && previous.is_some_and(|descriptor| descriptor.supervisor_pid.is_none());
+    let was_stopped = !std::mem::replace(&mut history.lacks_clean_stop, true)
+        && previous.is_some_and(|descriptor| descriptor.supervisor_pid.is_none());
     if history.started_nodes.is_empty() {
         return Ok(());
     }
     let committee = Committee::new(data_dir.read_genesis()?)?;
-    remove_leftover_logs(&committee, data_dir, source_dir, scenario, history, has_clean_stop)?;
+    remove_leftover_logs(&committee, data_dir, scenario, history)?;
     let alignment = LogAlignment {
         data_dir,
         history,

@@ -1,6 +1,6 @@
 //! Advances the fault plan in time, applies it to the local nodes, and keeps the stored files current.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use wildgate_control::history::MachineHistory;
 use wildgate_control::plan::effects::{NodeEffects, compute_effects};
 use wildgate_control::plan::{FaultPlan, Moment};
 use wildgate_control::state::ProcessState;
-use wildgate_node::data_dir::{DataDir, remove_file, write_json_durably};
+use wildgate_node::data_dir::{remove_file, write_json_durably};
 use wildgate_node::role::Role;
 use wildgate_node::{AddressBook, NodeConfig, get_unix_time_ms};
 use wildgate_storage::LOG_FILE_NAME;
@@ -92,17 +92,6 @@ impl State {
             }
         }
         history
-    }
-
-    /// The wiped nodes that are down and have no log. That of another node can be absent because its volume is unreachable.
-    fn list_empty_nodes(&self, data_dir: &DataDir) -> BTreeSet<Peer> {
-        let lacks_log =
-            |node: &Peer| matches!(data_dir.get_node_dir(*node).join(LOG_FILE_NAME).try_exists(), Ok(false));
-        let wiped = self
-            .nodes
-            .iter()
-            .filter(|(_, node)| node.was_wiped && !node.handle.directive.borrow().should_run);
-        wiped.map(|(identity, _)| *identity).filter(lacks_log).collect()
     }
 
     /// Logs the faults that started or ended since the last call.
@@ -352,10 +341,8 @@ impl Supervisor {
         }
         // A node's first start, and a validator's hostility or loss, are durable before they take effect.
         let is_unchanged = |node: &Peer| history.lasting.has_same_entries(&state.history.lasting, *node);
-        // So is the end of the last stop, whose `empty_nodes` would let the next launch remove a log.
-        let is_store_optional = state.is_history_stored
-            && history.started_nodes == state.history.started_nodes
-            && state.nodes.keys().all(is_unchanged);
+        let is_store_optional =
+            history.started_nodes == state.history.started_nodes && state.nodes.keys().all(is_unchanged);
         let store_result = match self.store_history(state, history) {
             Err(error) if !is_store_optional => return Err(error),
             result => result,
@@ -373,8 +360,6 @@ impl Supervisor {
     fn store_statuses(&self, state: &mut State) -> Result<()> {
         let mut history = state.collect_history();
         state.update_state_losses(&self.environment.data_dir, &mut history.lasting);
-        // The nodes' tasks share this thread, so a node leaves the stored list before its process starts.
-        history.empty_nodes = state.list_empty_nodes(&self.environment.data_dir);
         self.store_history(state, history)?;
         state.plan.lasting.clone_from(&state.history.lasting);
         if *self.phase.borrow() != LifecyclePhase::Launching {
@@ -469,7 +454,17 @@ impl Supervisor {
             }
             let mut history = state.collect_history();
             history.lacks_clean_stop &= !has_descriptor;
-            history.empty_nodes = state.list_empty_nodes(&self.environment.data_dir);
+            if !self.get_settings().is_spread() {
+                let is_empty = |node: &Peer| {
+                    matches!(
+                        self.environment.data_dir.get_node_dir(*node).join(LOG_FILE_NAME).try_exists(),
+                        Ok(false)
+                    )
+                };
+                // Files can also be absent because their volume is unreachable.
+                let wiped = state.nodes.iter().filter(|(_, node)| node.was_wiped);
+                history.empty_nodes = wiped.map(|(identity, _)| *identity).filter(is_empty).collect();
+            }
             result = result.and(self.store_descriptor(state)).and(self.store_history(state, history));
         }
         if let Err(error) = result {
