@@ -53,8 +53,12 @@ fn export_to_file(data_dir: &Path, path: &Path) -> Result<AuditReport> {
     let describe_failure = || format!("cannot write {}", path.display());
     // The rename would replace a device or a pipe instead of writing to it.
     ensure!(path.is_file() || !path.exists(), "{}: it is not a regular file", describe_failure());
+    let descriptor = find_linked_descriptor(path);
     let path = resolve_path(path).with_context(describe_failure)?;
     ensure!(!is_network_file(&path), "{}: the path belongs to a network's data", describe_failure());
+    if let Some(descriptor) = descriptor {
+        return export_to_descriptor(data_dir, descriptor);
+    }
     // The file has no name until it is complete, so a killed export leaves nothing.
     let mut file = AtomicWriteFile::open(path).with_context(describe_failure)?;
     let report = write_export(data_dir, &mut file)?;
@@ -107,12 +111,10 @@ fn export_to_standard_output(arguments: &Arguments) -> Result<u8> {
 pub fn run_export(arguments: &Arguments) -> ExitCode {
     // Replacing a redirected file would destroy its earlier and later contents.
     if arguments.file != Path::new("-") && !is_descriptor_link(&arguments.file, io::stdout()) {
-        let data_dir = arguments.data_dir.get_path();
-        let result = match find_linked_descriptor(&arguments.file) {
-            Some(descriptor) => export_to_descriptor(data_dir, descriptor),
-            None => export_to_file(data_dir, &arguments.file),
-        };
-        return print_report(arguments.output, result);
+        return print_report(
+            arguments.output,
+            export_to_file(arguments.data_dir.get_path(), &arguments.file),
+        );
     }
     let result = export_to_standard_output(arguments);
     result
