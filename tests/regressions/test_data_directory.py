@@ -360,6 +360,29 @@ def test_restore_keeps_log_of_wiped_node(start_network, tmp_path, fault):
     network.assert_command("audit")
 
 
+def test_restore_keeps_log_of_node_wiped_before_resume(start_network, tmp_path):
+    def save_on_all_validators(values):
+        network.require_command("heal")
+        network.require_command("status", "--wait", "60s")
+        height = network.save_values(values)[-1]["height"]
+        has_block = wait_until(lambda: network.get_status(role="validators", index=3)["committed_height"] >= height, 60)
+        require_setup(has_block, f"validator 3 did not reach height {height}")
+
+    network = start_network('[[faults]]\ntype = "crash"\nvalidators = [3]')
+    save_on_all_validators(range(5))
+    network.inject_fault("crash", validators=[3], disk="wipe")
+    network.stop_nodes()
+    network.start_nodes()
+    network.stop_nodes()
+    shutil.copytree(network.directory, tmp_path / "backup")
+    network.start_nodes()
+    save_on_all_validators(range(5, 15))
+    network.stop_nodes()
+    shutil.copytree(tmp_path / "backup", network.directory, dirs_exist_ok=True)
+    network.assert_launch()
+    assert network.read_values() == list(range(5))
+
+
 def test_restore_keeps_log_of_read_only_gateway(network, tmp_path):
     def stop_without_log():
         """On a full disk, a wiped gateway creates only empty files."""

@@ -193,6 +193,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
         settings.count_required_descriptors(),
         settings.scenario.get_node_count(Role::Validator),
     )?;
+    let empty_nodes = history.empty_nodes.clone();
     if !settings.is_spread() {
         prepare_logs(
             data_dir,
@@ -265,6 +266,10 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     });
     for (identity, listeners) in identities.into_iter().zip(listeners) {
         supervisor.add_node(identity, KeyFile::read_from(&data_dir.get_key_path(identity))?.keys, listeners);
+    }
+    // A node that stays down must be listed at the next stop too.
+    for (identity, node) in &mut supervisor.state.lock().nodes {
+        node.was_wiped = empty_nodes.contains(identity);
     }
     Ok((supervisor, control_listener))
 }
