@@ -5,7 +5,7 @@
   After the outage the draw stayed pending on validators and in exports, until a client read it from gateway 2.
 - **Cause:** The scan for stored rounds skips a block without a payload, because its fetch requests the rounds. Only gateways 0 and 1 fetch without a reader,
   and the observer fetches no draw that it has already seen.
-- **Fix:** Once a gateway is ready, it fetches the blocks with draws that its log lacks, newest first and one at a time, and retries those that fail.
+- **Fix:** Once a gateway has caught up, even on a full disk, it fetches the blocks with draws that its log lacks, newest first and one at a time, and retries those that fail.
 - **Cost:** One more background pass over the log per start, and each gateway stores those blocks.
 - **Open:** A gateway with a full disk is not ready, so it fetches those blocks only once it has space. The tester saw that case on gateway 1. No fix was tried, and it has no test.
-- **Test:** `test_rolled_back_gateway_leaves_draw_pending`.
+- **Test:** `test_rolled_back_gateway_leaves_draw_pending`, `test_emptied_gateway_with_full_disk_leaves_draw_pending`.

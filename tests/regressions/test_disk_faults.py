@@ -461,6 +461,22 @@ def test_gateway_without_directory_space_refuses_reads(stack, network):
         assert wait_until(lambda: network.read_values() == [0], 10), "the gateway answers no read"
 
 
+@pytest.mark.needs("root")
+def test_emptied_gateway_with_full_disk_leaves_draw_pending(stack, start_network):
+    network = start_network('gateways = 2\nbeacon_period = "1s"')
+    stall_id = network.inject_fault("beacon_stall")
+    position = network.save_draw("hand")
+    last_round = network.get_draw(position)["round"] + 12
+    require_setup(wait_until(lambda: network.get_status(index=1)["next_draw_round"] > last_round, 90), "no progress")
+    network.require_command("findings")
+    crash_id = network.inject_fault("gateway_crash", gateways=[1])
+    network.inject_fault("gateway_crash", gateways=[0])
+    with fill_disk(mount_tmpfs(stack, network.directory / "gateways/1", "1m")):
+        network.end_fault(crash_id)
+        network.end_fault(stall_id)
+        assert network.get_draw(position, wait_s=40, role="validators")["status"] == "ready"
+
+
 @pytest.mark.parametrize(("role", "fault_type"), [("gateways", "gateway_crash"), ("validators", "crash")])
 def test_directory_deleted_during_start_stays_failed(network, role, fault_type):
     """A FIFO blocks the new process in its read of the genesis, before it enters its directory."""

@@ -40,7 +40,7 @@ pub(crate) async fn request_stored_rounds(gateway: Arc<Gateway>) {
 
 /// Fetches the draws that the log lacks once the gateway has caught up, which requests their rounds.
 async fn fetch_missing_draws(gateway: Arc<Gateway>) {
-    while *gateway.chain_index.read_readiness() != Readiness::Ready {
+    while !matches!(*gateway.chain_index.read_readiness(), Readiness::Ready | Readiness::ReadOnly(_)) {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     let heights = (1..=gateway.chain_index.get_committed_height().0).rev().map(Height);
