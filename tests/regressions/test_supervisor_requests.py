@@ -1,5 +1,6 @@
 """Commands and exchanges that reach a stopped process, a replaced machine or another network."""
 
+import json
 import os
 import signal
 import time
@@ -11,7 +12,7 @@ from harness.conditions import require_setup, wait_until
 from harness.connections import send_request
 from harness.disks import Ext4Image
 from harness.namespaces import Host
-from harness.processes import is_running, run_tool, send_signal, start_process
+from harness.processes import is_running, list_process_tree, run_tool, send_signal, start_process
 from harness.records import build_bet
 
 
@@ -57,13 +58,19 @@ def named_cluster(tmp_path, create_cluster):
     return cluster
 
 
-def replace_first_machine(stack, tmp_path, cluster, host_index=4):
-    replaced, hosts_path = cluster.machines[0], tmp_path / "hosts"
-    replacement = cluster.machines[0] = Machine(tmp_path / f"host-{host_index}", replaced.name, Host(stack, host_index))
+def replace_machine(stack, tmp_path, cluster, index, host_index=4):
+    replaced, hosts_path = cluster.machines[index], tmp_path / "hosts"
+    replacement = Machine(tmp_path / f"host-{host_index}", replaced.name, Host(stack, host_index))
+    cluster.machines[index] = replacement
     stack.callback(replacement.kill_processes)
     hosts_path.write_text(hosts_path.read_text().replace(replaced.host.address, replacement.host.address))
     cluster.install_fresh_copy(replacement)
     cluster.start_machines([replacement])
+    return replacement
+
+
+def replace_first_machine(stack, tmp_path, cluster, host_index=4):
+    replace_machine(stack, tmp_path, cluster, 0, host_index)
     cluster.wait_for_ready()
 
 
@@ -101,6 +108,57 @@ def test_returning_machine_wins_after_missed_heal(stack, tmp_path, named_cluster
         time.sleep(2)
     assert not wait_until(lambda: not is_running(gateway_pid), 10), "the replaced machine restarted its gateway"
     assert cluster.retry_write(timeout_s=30).status == 200
+
+
+def assert_no_process_starts(machine, pids):
+    has_new_process = wait_until(lambda: set(list_process_tree(machine.launcher.pid)) - set(pids), 10)
+    assert not has_new_process, "the replaced machine started a gateway"
+
+
+@pytest.mark.needs("root")
+def test_replaced_adopter_takes_writes_back(stack, tmp_path, named_cluster):
+    cluster, replaced = named_cluster, named_cluster.machines[3]
+    cluster.adopt_gateway(replaced)
+    cluster.retry_write(timeout_s=60).require_body()
+    pids = replaced.signal_processes(signal.SIGSTOP)
+    replacement = replace_machine(stack, tmp_path, cluster, 3)
+    history_path = replacement.directory / "history.json"
+    require_setup(wait_until(lambda: has_joined(history_path), 60), "the replacement has not reached a majority")
+    cluster.adopt_gateway(replacement)
+    cluster.retry_write(timeout_s=60).require_body()
+    send_signal(pids, signal.SIGCONT)
+    assert_no_process_starts(replaced, pids)
+    assert cluster.retry_write(timeout_s=60).status == 200
+
+
+def has_joined(history_path):
+    history = json.loads(history_path.read_text())
+    return history["is_replacement"] and not history["lacks_lasting_state"]
+
+
+@pytest.mark.needs("root")
+def test_replaced_machine_starts_crashed_gateway(stack, tmp_path, named_cluster):
+    cluster, replaced, hosts_path = named_cluster, named_cluster.machines[0], tmp_path / "hosts"
+    original_hosts = hosts_path.read_text()
+    fault_id = cluster.inject_fault("gateway_crash")
+    pids = replaced.signal_processes(signal.SIGSTOP)
+    replacement = replace_machine(stack, tmp_path, cluster, 0)
+    require_setup(
+        wait_until(lambda: cluster.run_command("heal", fault_id).returncode == 0, 60), "the fault did not end"
+    )
+    cluster.wait_for_ready()
+    send_signal(pids, signal.SIGCONT)
+    assert_no_process_starts(replaced, pids)
+    assert cluster.retry_write(timeout_s=60).status == 200
+
+    log_path = replaced.directory / "logs/supervisor.log"
+    require_setup(wait_until(lambda: "was replaced" in log_path.read_text(), 60), "no majority has answered")
+    replacement.kill_processes()
+    hosts_path.write_text(original_hosts)
+    cluster.assert_command("heal")
+    assert cluster.retry_write(timeout_s=60).status == 200
+    cluster.end_fault(cluster.inject_fault("gateway_crash"))
+    assert cluster.retry_write(timeout_s=60).status == 200, "a start after the heal needs another heal"
 
 
 @pytest.mark.needs("root")
