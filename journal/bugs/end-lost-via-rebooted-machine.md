@@ -14,5 +14,6 @@
 **Cost:** Until then, an exchange has those ends twice. No stored format changes.
 
 **Limit:** The launch faults are in force on the rebooted machine's side until it reaches the running plan, as after any reboot: it cannot tell whether all machines have restarted.
+`test_launch_fault_returns_beside_rebooted_machine` is expected to fail.
 
 **Tests:** `test_end_lost_via_rebooted_machine`, `ends_of_outdated_minorities_reach_the_running_plan_through_restarted_machines`.

@@ -13,6 +13,7 @@ Raising the time only once a majority has confirmed a change would remove the ca
 
 **Cost:** None. Versions still only rise, and no stored format changes.
 
-**Open:** A change before the first failed exchange, about 3 s into the partition, still has the later time (no test). A wait for a majority before each change has not been tried.
+**Open:** A change before the first failed exchange, about 3 s into the partition, still has the later time. A wait for a majority before each change has not been tried.
+`test_change_before_detection_wins_even_partition` is expected to fail. Its one fault has no duration, since a timed fault waits for the failed exchange.
 
 **Test:** `test_fewer_changes_win_even_partition`. Its set-up now also waits until the coordinator has detected the partition.

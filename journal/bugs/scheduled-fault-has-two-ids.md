@@ -14,5 +14,6 @@ Equal ids on both sides would not rise, and the fault limits recognize a new fau
 **Cost:** About 70 bytes per such end in an exchange. No stored format changes.
 
 **Limit:** The two ids remain. The losing side's id ends with the partition, so a later end needs the id that `status` then lists.
+`test_minority_id_ends_scheduled_fault_after_partition` is expected to fail.
 
 **Tests:** `test_scheduled_fault_has_two_ids`, `end_of_a_scheduled_fault_applies_to_the_same_start_in_the_same_term`.

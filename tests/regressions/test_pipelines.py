@@ -237,7 +237,29 @@ def test_repeated_heal_counts_twice(start_cluster, language):
     cluster.set_partition(cluster.machines[3:])
     time.sleep(12)
     call_sdk(language, cluster, "heal")
+    assert_merge_does_not_heal(cluster)
 
+
+@pytest.mark.needs("root", "nft")
+def test_unconfirmed_heal_counts_twice(start_cluster, language):
+    """The follower receives the healed plan, and the partition drops its response."""
+    cluster = start_cluster(4, validator_count=4, has_namespaces=True)
+    coordinator = find_coordinator(cluster)
+    follower = next(machine for machine in cluster.machines[2:] if machine is not coordinator)
+    pids = [json.loads((follower.directory / "network.json").read_text())["supervisor_pid"]]
+    cluster.inject_fault("refuse_write")
+    send_signal(pids, signal.SIGSTOP)
+    with ThreadPoolExecutor(1) as executor:
+        heal = executor.submit(call_sdk, language, cluster, "heal")
+        require_setup(wait_until(lambda: not list_fault_ids(cluster), 60), "the heal has not started")
+        time.sleep(1)
+        cluster.set_partition([follower])
+        send_signal(pids, signal.SIGCONT)
+        heal.result()
+    assert_merge_does_not_heal(cluster)
+
+
+def assert_merge_does_not_heal(cluster):
     def get_validator():
         return cluster.get_state()["validators"][1]
 
@@ -287,6 +309,46 @@ def test_end_lost_via_rebooted_machine(start_cluster):
 
 
 @pytest.mark.needs("root", "nft")
+@pytest.mark.open_bug("the ended launch fault has returned", is_intermittent=True)
+def test_launch_fault_returns_beside_rebooted_machine(start_cluster):
+    cluster = start_cluster(5, '[[faults]]\ntype = "refuse_write"\nkey = "a"', validator_count=5, has_namespaces=True)
+    machines = cluster.machines
+    cluster.set_partition(machines[:1])
+    wait_for_partition(machines[0])
+    machines[3].inject_fault("refuse_write", key="b")
+    time.sleep(3)
+    machines[0].heal_faults().require_body()
+    machines[1].kill_processes()
+    cluster.set_partition(machines[:2])
+    cluster.start_machines([machines[1]])
+    assert not wait_until(lambda: list_fault_ids(machines[0]), 20), "the ended launch fault has returned"
+
+
+def wait_for_partition(machine):
+    def is_detected():
+        response = machine.call_control("/v1/network")
+        return response.status == 200 and any(node["process"] == "unreachable" for node in response.body["validators"])
+
+    require_setup(wait_until(is_detected, 60), f"machine {machine.name} has not detected the partition")
+
+
+@pytest.mark.needs("root", "nft")
+@pytest.mark.open_bug("the side with fewer changes won", is_intermittent=True)
+def test_change_before_detection_wins_even_partition(start_cluster):
+    cluster = start_cluster(2, validator_count=4, has_namespaces=True)
+    coordinator = find_coordinator(cluster)
+    (follower,) = (machine for machine in cluster.machines if machine is not coordinator)
+    time.sleep(3)
+    cluster.set_partition([follower])
+    # A fault with a duration would start only after the detection.
+    coordinator.inject_fault("refuse_write", key="z")
+    wait_for_partition(follower)
+    expected_ids = [follower.inject_fault("refuse_write", key=key, duration="600s") for key in "abcde"]
+    end_partition(cluster)
+    assert list_fault_ids(cluster) == expected_ids, "the side with fewer changes won"
+
+
+@pytest.mark.needs("root", "nft")
 def test_fewer_changes_win_even_partition(start_cluster):
     cluster = start_cluster(2, validator_count=4, has_namespaces=True)
     coordinator = find_coordinator(cluster)
@@ -312,6 +374,20 @@ def test_scheduled_fault_has_two_ids(start_cluster):
     require_setup(wait_until(lambda: all(map(list_fault_ids, cluster.machines)), 30), "a side lacks the fault")
     Network.attach(cluster.directory).end_fault(list_fault_ids(cluster.machines[0])[0])
     end_partition(cluster)
+    assert list_fault_ids(cluster) == [], "the scheduled fault is in force"
+
+
+@pytest.mark.needs("root", "nft")
+@pytest.mark.open_bug("the scheduled fault is in force", is_intermittent=True)
+def test_minority_id_ends_scheduled_fault_after_partition(start_cluster):
+    """Both sides have the same id if the fault starts before the partition."""
+    cluster = start_cluster(3, '[[faults]]\ntype = "refuse_write"\nat = "12s"', validator_count=6, has_namespaces=True)
+    cluster.set_partition(cluster.machines[:1])
+    wait_for_partition(cluster.machines[0])
+    require_setup(wait_until(lambda: all(map(list_fault_ids, cluster.machines)), 60), "a side lacks the fault")
+    minority_id = list_fault_ids(cluster.machines[0])[0]
+    end_partition(cluster)
+    Network.attach(cluster.directory).end_fault(minority_id)
     assert list_fault_ids(cluster) == [], "the scheduled fault is in force"
 
 

@@ -213,12 +213,21 @@ impl ControlClient {
 
     /// Also ends them on the other sides of a partition, if those answer this client.
     async fn end_faults(&self, id: Option<FaultId>) -> Result<()> {
-        match self.prefer_majority().await?.request_fault_end(id).await {
-            Ok(change) => _ = self.repeat_end(id, &change.unreachable_machines).await,
+        // A machine may have the first request's heal without having confirmed it.
+        let (path, request_id) = (format_fault_path(id), rand::random::<u32>());
+        let first_path = format!("{path}?request_id={request_id}");
+        let repeated_path = format!("{path}{REPEATED_QUERY}{request_id}");
+        match self
+            .prefer_majority()
+            .await?
+            .request_json::<FaultChange>(Method::DELETE, &first_path, None)
+            .await
+        {
+            Ok(change) => _ = self.repeat_end(&repeated_path, &change.unreachable_machines).await,
             Err(error) => {
                 // A side without a majority answers 503 for an id that another side has issued.
                 let hosts: Vec<_> = self.machines.iter().map(|machine| machine.host.clone()).collect();
-                if !(is_service_unavailable(&error) && self.repeat_end(id, &hosts).await) {
+                if !(is_service_unavailable(&error) && self.repeat_end(&repeated_path, &hosts).await) {
                     return Err(error);
                 }
             }
@@ -227,12 +236,11 @@ impl ControlClient {
     }
 
     /// Returns whether one of `hosts` has confirmed the end.
-    async fn repeat_end(&self, id: Option<FaultId>, hosts: &[String]) -> bool {
-        let path = format!("{}{REPEATED_QUERY}{}", format_fault_path(id), rand::random::<u32>());
+    async fn repeat_end(&self, path: &str, hosts: &[String]) -> bool {
         let end_on_machine = async |url: String| {
             let probe = self.send_request(&url, Method::GET, "/v1/descriptor", None);
             tokio::time::timeout(CONNECT_TIMEOUT, probe).await.ok()?.ok()??;
-            self.send_request(&url, Method::DELETE, &path, None).await.ok()?
+            self.send_request(&url, Method::DELETE, path, None).await.ok()?
         };
         let machines = self.machines.iter().filter(|machine| hosts.contains(&machine.host));
         let requests: Vec<_> = machines.map(|machine| end_on_machine(machine.control_url.clone())).collect();

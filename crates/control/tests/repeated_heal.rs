@@ -45,7 +45,8 @@ async fn the_repeats_of_one_heal_share_a_new_request_id() {
         targets.sort();
         let request_id: u32 = targets[1].rsplit('=').next().unwrap().parse().unwrap();
         let format_repeat = |host| format!("/{host}/v1/faults?repeated=true&request_id={request_id}");
-        assert_eq!(targets, ["/a/v1/faults".to_owned(), format_repeat("b"), format_repeat("c")]);
+        let first_target = format!("/a/v1/faults?request_id={request_id}");
+        assert_eq!(targets, [first_target, format_repeat("b"), format_repeat("c")]);
         request_ids.push(request_id);
     }
     assert_ne!(request_ids[0], request_ids[1]);

@@ -146,20 +146,23 @@ export class ControlClient {
 
   /** Also ends them on the other sides of a partition, if those answer this client. */
   async endFaults(path: string): Promise<void> {
+    // A machine may have the first request's heal without having confirmed it.
+    const requestId = String(randomInt(2 ** 32));
+    const firstPath = `${path}?request_id=${requestId}`;
+    const repeatedPath = path + REPEATED_QUERY + requestId;
     try {
-      const change = await this.changeFaults<{ unreachable_machines?: string[] }>("DELETE", path);
-      await this.#repeatEnd(path, change.unreachable_machines ?? []);
+      const change = await this.changeFaults<{ unreachable_machines?: string[] }>("DELETE", firstPath);
+      await this.#repeatEnd(repeatedPath, change.unreachable_machines ?? []);
     } catch (error) {
       // A side without a majority answers 503 for an id that another side has issued.
       const isUnavailable = error instanceof ApiError && error.status === 503;
       const hosts = this.#descriptor.machines.map(({ host }) => host);
-      if (!(isUnavailable && (await this.#repeatEnd(path, hosts)))) throw error;
+      if (!(isUnavailable && (await this.#repeatEnd(repeatedPath, hosts)))) throw error;
     }
   }
 
   /** Returns whether one of `hosts` has confirmed the end. */
-  async #repeatEnd(path: string, hosts: string[]): Promise<boolean> {
-    const repeatedPath = path + REPEATED_QUERY + String(randomInt(2 ** 32));
+  async #repeatEnd(repeatedPath: string, hosts: string[]): Promise<boolean> {
     const machines = this.#descriptor.machines.filter(({ host }) => hosts.includes(host));
     const results = await Promise.allSettled(
       machines.map(async ({ control_url: url }) => {

@@ -84,19 +84,21 @@ class ControlClient:
 
     def end_faults(self, path: str) -> None:
         """Also ends them on the other sides of a partition, if those answer this client."""
+        # A machine may have the first request's heal without having confirmed it.
+        request_id = secrets.randbits(32)
+        repeated_path = f"{path}{REPEATED_QUERY}{request_id}"
         try:
-            change = self.change_faults("DELETE", path)
+            change = self.change_faults("DELETE", f"{path}?request_id={request_id}")
         except ApiError as error:
             # A side without a majority answers 503 for an id that another side has issued.
             hosts = [machine["host"] for machine in self._descriptor["machines"]]
-            if not (error.status == HTTPStatus.SERVICE_UNAVAILABLE and self._repeat_end(path, hosts)):
+            if not (error.status == HTTPStatus.SERVICE_UNAVAILABLE and self._repeat_end(repeated_path, hosts)):
                 raise
         else:
-            self._repeat_end(path, change.get("unreachable_machines", []))
+            self._repeat_end(repeated_path, change.get("unreachable_machines", []))
 
-    def _repeat_end(self, path: str, hosts: list[str]) -> bool:
+    def _repeat_end(self, repeated_path: str, hosts: list[str]) -> bool:
         """Returns whether one of `hosts` has confirmed the end."""
-        repeated_path = f"{path}{REPEATED_QUERY}{secrets.randbits(32)}"
 
         def end_on_machine(url: str) -> bool:
             with suppress(WildgateError, urllib3.exceptions.HTTPError):
