@@ -15,6 +15,8 @@ use crate::{DrawContext, FaultId, FindingSettings, Observation, ReadFilter, Save
 pub const INQUIRY_PATH: &str = "/internal/inquiry";
 /// An operator likewise takes a list of `Observation::Replicated` on this path.
 pub const REPLICATION_PATH: &str = "/internal/observations";
+/// A gateway refers to at most twice this many of its latest `Observation::DrawsUnseen`.
+pub(crate) const DRAW_LIST_CAPACITY: usize = 1 << 10;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Inquiry {
@@ -135,10 +137,20 @@ pub struct BetProbe {
     pub may_claim: bool,
     /// Whether `ready_height` is that of a later draw, so that the bet may have arrived between two draws.
     pub is_merged: bool,
+    /// Of the `Observation::DrawsUnseen` with its draw, if the bet is compared with several.
+    pub draw_list_hash: Option<u64>,
     /// Whether the arrival is that of a refused attempt on a gateway that has not saved the bet.
     pub is_foreign: bool,
     /// Set by the inspector, since one bet can have several reports.
     pub report_index: u64,
+}
+
+/// A draw that a gateway has read after a bet's arrival. The other fields are those of `BetProbe`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnseenDraw {
+    pub saved: SavedDraw,
+    pub ready_height: Option<Height>,
+    pub is_merged: bool,
 }
 
 /// When a request's last byte arrived. A bet is late only if it is so at both times.
@@ -151,6 +163,18 @@ pub(crate) struct ArrivalBounds {
 impl BetProbe {
     pub(crate) fn get_earliest_arrival(&self) -> u64 {
         self.arrival_unix_ms.saturating_sub(self.clock_error_ms)
+    }
+
+    pub(crate) fn replace_draw(self, draw: &UnseenDraw) -> Self {
+        Self {
+            draw_position: draw.saved.position,
+            draw_saved_unix_ms: draw.saved.saved_unix_ms,
+            draw_height: draw.saved.height,
+            draw_round: draw.saved.round,
+            ready_height: draw.ready_height,
+            is_merged: draw.is_merged,
+            ..self
+        }
     }
 
     /// Of the record at `index` in the write with `receipt`.
@@ -179,6 +203,7 @@ impl BetProbe {
             is_draw_unseen: false,
             may_claim: false,
             is_merged: false,
+            draw_list_hash: None,
             is_foreign: false,
             report_index: 0,
         }

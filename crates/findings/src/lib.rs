@@ -23,7 +23,7 @@ pub use crate::clocks::{ClockOffset, NodeClocks};
 pub use crate::finding::{Finding, FindingList, FindingName, MAX_FINDING_COUNT};
 pub use crate::inquiry::{
     BetProbe, CopySearch, DrawWait, INQUIRY_PATH, Inquiry, InquiryAnswer, LocatedRecords, REPLICATION_PATH,
-    ReadProbe, ReadSummary, RecordCopy, WriteDescription,
+    ReadProbe, ReadSummary, RecordCopy, UnseenDraw, WriteDescription,
 };
 pub use crate::inspector::{FaultEffect, FaultSpan, InquiryProgress, Inspector, ListOptions};
 pub use crate::log_inspector::{LogInspector, LoggedDraw};

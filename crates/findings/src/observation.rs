@@ -1,11 +1,13 @@
 //! The requests that a node reports because they may be a defect, or may explain one.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use wildgate_api::Receipt;
 use wildgate_types::{Height, Peer, Position, Round};
 
+use crate::inquiry::UnseenDraw;
 use crate::{AnsweredRequest, BetProbe, ExpectedAnswers, Finding, ReadFilter};
 
 pub type FaultId = u64;
@@ -95,6 +97,14 @@ pub enum Observation {
         draw: SavedDraw,
         bet: BetProbe,
         is_overdue: bool,
+        /// The inspector sets it from `BetProbe::draw_list_hash`.
+        #[serde(skip)]
+        draw_list: Option<Arc<[UnseenDraw]>>,
+    },
+    /// Precedes the reports whose `BetProbe::draw_list_hash` is `hash`. `draws` are in ascending order.
+    DrawsUnseen {
+        hash: u64,
+        draws: Vec<UnseenDraw>,
     },
     /// The gateway's process has ended, and with it every open attempt.
     GatewayRestarted,

@@ -378,7 +378,7 @@ impl Drop for WriteWatch<'_> {
 
 pub(crate) async fn send_heartbeats(observer: Arc<NodeObserver>) {
     loop {
-        observer.observe_heartbeat(get_unix_time_ms());
+        observer.observe_heartbeat(get_unix_time_ms(), std::time::Instant::now());
         tokio::time::sleep(NodeObserver::HEARTBEAT_INTERVAL).await;
     }
 }

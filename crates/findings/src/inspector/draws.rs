@@ -172,11 +172,19 @@ impl SuspectDraws {
                 let kind = SuspicionKind::Repetition { second, has_equal_data, ready_height };
                 (key, first, convert_draw(second), true, kind)
             }
+            Observation::DrawsUnseen { hash, draws } => {
+                self.bet_reports.add_draw_list(gateway, hash, draws);
+                return true;
+            }
             Observation::BetAfterDraw { bet, .. } if self.bet_reports.has_probe(bet.position) => {
                 return self.bet_reports.queue_report(bet.position, (gateway, observation, unix_ms));
             }
-            Observation::BetAfterDraw { draw, bet: probe, is_overdue } => {
+            Observation::BetAfterDraw { draw, bet: probe, is_overdue, .. } => {
                 let probe = self.bet_reports.start_probe(probe);
+                if !self.bet_reports.queue_next_draw((gateway, observation, unix_ms)) {
+                    self.bet_reports.end_probe(probe.position, Height(0));
+                    return false;
+                }
                 let key = (draw.position, FindingName::BetAfterDraw);
                 let gateways = BTreeSet::from_iter((!probe.is_provisional).then_some(gateway));
                 let commit_times = gateways.iter().map(|gateway| (*gateway, None)).collect();
@@ -324,6 +332,10 @@ impl SuspectDraws {
                     return false;
                 }
                 bet.is_admission_known |= is_answered && answer.admitted_bets.contains(position);
+                if is_probed && !bet.is_admission_known && self.bet_reports.has_writer_report(&bet.probe) {
+                    reports.extend(self.bet_reports.end_probe(*position, Height(u64::MAX)));
+                    return false;
+                }
                 bet.is_unchecked |= is_probed && !bet.is_admission_known;
                 bet.is_confirmed = is_probed && !bet.is_unchecked;
                 let count = if bet.is_unchecked { &mut unchecked_count } else { &mut confirmed_count };

@@ -484,6 +484,7 @@ impl Inspector {
             | Observation::WaitHalfClosed { .. }
             | Observation::DrawIdRepeated { .. }
             | Observation::DrawRepeated { .. }
+            | Observation::DrawsUnseen { .. }
             | Observation::BetAfterDraw { .. } => self.draws.add_observation(node, observation, unix_ms),
             Observation::RetryStorm { .. }
             | Observation::RetryStormExtended { .. }

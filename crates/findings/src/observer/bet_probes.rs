@@ -1,6 +1,7 @@
 //! Bets on a network with several gateways, each of which sees only its own requests, and each commit at its own time.
 
 use std::collections::VecDeque;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -12,14 +13,16 @@ use super::draws::{DrawTable, NotableRecord, NotableRecords, PendingDraw};
 use super::events::Event;
 use super::{DrawContext, NodeObserver};
 use crate::draw::Scope;
-use crate::inquiry::ArrivalBounds;
-use crate::{BetProbe, InquiryAnswer, LocatedRecords, Observation, SavedDraw, compute_fingerprint};
+use crate::inquiry::{ArrivalBounds, DRAW_LIST_CAPACITY, UnseenDraw};
+use crate::{
+    BetProbe, InquiryAnswer, LocatedRecords, Observation, RecentMap, SavedDraw, compute_fingerprint,
+};
 
 /// It covers over a minute of blocks. A probe arrives within seconds.
 const MAX_COMMIT_TIME_COUNT: usize = 1 << 13;
 const MAX_UNCOMPARED_BET_COUNT: usize = 1 << 18;
-/// A bet is compared with this many of the first, and of the last, draws that its gateway reads between its arrival and its commit.
-const MAX_COMPARED_DRAW_COUNT: usize = 8;
+/// A bet is compared with this many of the first, and of the last, ready draws that its gateway reads between its arrival and its commit.
+const MAX_COMPARED_DRAW_COUNT: usize = 128;
 
 /// When this gateway made its latest blocks readable, or learned that another one had, in order of height.
 #[derive(Default, Serialize, Deserialize)]
@@ -63,6 +66,8 @@ pub(super) struct ForeignBatches {
     /// Of the last write with a bet or a draw.
     saved_height: Height,
     draws: DrawHistory,
+    /// The `hash` of each recent `Observation::DrawsUnseen`.
+    reported_lists: RecentMap<u64, (), DRAW_LIST_CAPACITY>,
     /// The saved bets above `observed_height`.
     uncompared_bets: Vec<(Receipt, ArrivedBet)>,
 }
@@ -165,7 +170,7 @@ impl NodeObserver {
         let bets =
             Vec::from_iter(batches.uncompared_bets.extract_if(.., |(receipt, _)| receipt.height <= height));
         for (receipt, bet) in bets {
-            self.compare_bet(&batches, &receipt, bet, context, unix_ms);
+            self.compare_bet(&mut batches, &receipt, bet, context, unix_ms);
         }
     }
 
@@ -180,7 +185,7 @@ impl NodeObserver {
         let mut batches = batches.lock();
         batches.saved_height = batches.saved_height.max(receipt.height);
         if receipt.height <= batches.observed_height {
-            bets.into_iter().for_each(|bet| self.compare_bet(&batches, receipt, bet, context, unix_ms));
+            bets.into_iter().for_each(|bet| self.compare_bet(&mut batches, receipt, bet, context, unix_ms));
         } else if batches.uncompared_bets.len() < MAX_UNCOMPARED_BET_COUNT {
             batches.uncompared_bets.extend(bets.into_iter().map(|bet| (*receipt, bet)));
         } else if !bets.is_empty() {
@@ -191,7 +196,7 @@ impl NodeObserver {
     /// Reports `bet` if it follows a draw that this gateway had not seen at its arrival, but another one may have.
     fn compare_bet(
         &self,
-        batches: &ForeignBatches,
+        batches: &mut ForeignBatches,
         receipt: &Receipt,
         mut bet: ArrivedBet,
         context: &impl DrawContext,
@@ -216,34 +221,45 @@ impl NodeObserver {
                 && other.saved.round <= draw.saved.round
         };
         let draw = self.draws.lock().find_first_pending_draw(bet.scope, context, is_earlier).unwrap_or(*draw);
-        let create_probe = |draw: &PendingDraw| BetProbe {
-            is_provisional: true,
-            is_draw_unseen: true,
-            is_foreign: bet.is_foreign,
-            ..BetProbe::new(
-                receipt,
-                bet.index,
-                bet.fingerprints,
-                bet.is_keyed,
-                bet.arrival,
-                &draw.saved,
-                context,
-            )
+        let convert_draw = |draw: &PendingDraw| UnseenDraw {
+            saved: draw.saved,
+            ready_height: context.find_ready_height(&draw.saved),
+            is_merged: false,
         };
+        draws.retain(|other| other.index != draw.index && !context.is_pending(&other.saved));
         let mut merged = None;
         if draws.len() > 2 * MAX_COMPARED_DRAW_COUNT {
             let omitted = MAX_COMPARED_DRAW_COUNT..draws.len() - MAX_COMPARED_DRAW_COUNT;
-            let (first, ready_height) =
-                (draws[omitted.end - 1], context.find_ready_height(&draws[omitted.start].saved));
-            merged = Some((first.saved, BetProbe { ready_height, is_merged: true, ..create_probe(first) }));
+            let saved = draws[omitted.end - 1].saved;
+            merged = Some(UnseenDraw { saved, is_merged: true, ..convert_draw(draws[omitted.start]) });
             draws.drain(omitted);
         }
-        draws.retain(|other| other.index != draw.index && !context.is_pending(&other.saved));
-        draws.push(&draw);
-        draws.sort_unstable_by_key(|draw| draw.index);
-        for (draw, bet) in draws.into_iter().map(|draw| (draw.saved, create_probe(draw))).chain(merged) {
-            self.record_observation(Observation::BetAfterDraw { draw, bet, is_overdue: false }, unix_ms);
+        let mut draws = Vec::from_iter(draws.into_iter().chain([&draw]).map(convert_draw).chain(merged));
+        draws.sort_unstable_by_key(|draw| draw.saved.position);
+        let draw = draws[0].saved;
+        let bet = BetProbe {
+            is_provisional: true,
+            is_draw_unseen: true,
+            is_foreign: bet.is_foreign,
+            draw_list_hash: (draws.len() > 1).then(|| self.report_draw_list(batches, draws, unix_ms)),
+            ..BetProbe::new(receipt, bet.index, bet.fingerprints, bet.is_keyed, bet.arrival, &draw, context)
+        };
+        let observation = Observation::BetAfterDraw { draw, bet, is_overdue: false, draw_list: None };
+        self.record_observation(observation, unix_ms);
+    }
+
+    /// Reports `draws` once for all bets that are compared with them, and returns their hash.
+    fn report_draw_list(&self, batches: &mut ForeignBatches, draws: Vec<UnseenDraw>, unix_ms: u64) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        draws
+            .iter()
+            .for_each(|draw| (draw.saved.position, draw.ready_height, draw.is_merged).hash(&mut hasher));
+        let hash = hasher.finish();
+        if batches.reported_lists.get_value(&hash).is_none() {
+            batches.reported_lists.get_or_default(hash);
+            self.record_observation(Observation::DrawsUnseen { hash, draws }, unix_ms);
         }
+        hash
     }
 
     /// Reports `bet`, which this gateway inspected after it had seen `draw`. If `was_queued`, its socket had it earlier.
@@ -266,7 +282,10 @@ impl NodeObserver {
         } else {
             return;
         };
-        self.record_observation(Observation::BetAfterDraw { draw, bet, is_overdue }, unix_ms);
+        self.record_observation(
+            Observation::BetAfterDraw { draw, bet, is_overdue, draw_list: None },
+            unix_ms,
+        );
     }
 
     /// Call after `inspect_records`. `read_delay_ms` bounds the time since the socket received the request's last byte.

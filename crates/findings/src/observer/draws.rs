@@ -125,7 +125,7 @@ pub(super) struct DrawTable {
     /// By the fingerprint of an idempotency key, of a body without one, or of a record.
     deferrals: RecentMap<u64, Deferral, { 1 << 15 }>,
     /// By the fingerprint of an idempotency key, the bounds of the deferred attempts of a write with bets. Unlike in
-    /// `deferrals`, no record evicts an entry, and no saved bet ends it.
+    /// `deferrals`, no record evicts an entry. It ends with the deferral of its key, unless one of its bets may be evicted.
     #[serde(default)]
     bet_attempts: RecentMap<u64, Deferral, { 1 << 15 }>,
     /// The bounds of the active deferrals that `deferrals` has evicted.
@@ -320,6 +320,14 @@ impl DrawTable {
         for fingerprint in fingerprints {
             if let Some(deferral) = self.deferrals.get_value_mut(fingerprint) {
                 deferral.unsaved_count = deferral.unsaved_count.saturating_sub(1);
+                if deferral.unsaved_count == 0
+                    && let Some(attempts) = self.bet_attempts.get_value_mut(fingerprint)
+                    && self
+                        .evicted_deferrals
+                        .is_none_or(|evicted| evicted.last_unix_ms < attempts.first_unix_ms)
+                {
+                    attempts.unsaved_count = 0;
+                }
             }
         }
     }

@@ -110,7 +110,7 @@ pub struct NodeObserver {
     has_retry_loop: AtomicBool,
     is_restarted: AtomicBool,
     /// Only a gateway has one. It is locked before `event_log`.
-    heartbeat_unix_ms: Mutex<Option<u64>>,
+    last_heartbeat: Mutex<Option<suspensions::Heartbeat>>,
     readers: Mutex<ReaderTable>,
     open_writes: Mutex<OpenWriteTable>,
     /// Only one of several gateways has it. It is locked before `event_log`.
@@ -143,7 +143,7 @@ impl NodeObserver {
             refusals: Mutex::default(),
             has_retry_loop: AtomicBool::default(),
             is_restarted: AtomicBool::default(),
-            heartbeat_unix_ms: Mutex::default(),
+            last_heartbeat: Mutex::default(),
             readers: Mutex::default(),
             open_writes: Mutex::default(),
             foreign_batches: OnceLock::new(),

@@ -1,3 +1,5 @@
+use std::time::{Duration, Instant};
+
 use serde_json::{Value, json};
 use wildgate_findings::FindingName::*;
 use wildgate_findings::{FaultEffect, FaultSpan, Observation, Refusal, RefusedRequest, WriteIdentity};
@@ -420,7 +422,8 @@ fn suspension_of_the_gateway_is_no_pause_of_the_app() {
         network.save_record(create_draw("b", 6));
         for index in 0..12 {
             if index == 0 || !is_suspended {
-                network.get_observer(GATEWAY).observe_heartbeat(network.unix_ms);
+                let instant = Instant::now() - Duration::from_secs(3);
+                network.get_observer(GATEWAY).observe_heartbeat(network.unix_ms, instant);
             }
             network.unix_ms += 250;
         }
@@ -469,4 +472,19 @@ fn listing_outlives_a_long_refusal_or_hold_of_the_second_draw() {
         let expected = Vec::from_iter((!is_listed).then(|| (Redraw, vec![0, 1])));
         assert_eq!(network.finish_app(), expected, "is_held={is_held}, is_listed={is_listed}");
     }
+}
+
+#[test]
+fn step_of_the_wall_clock_is_no_suspension() {
+    let mut network = save_first_draw();
+    network.wait_for_draw(0, 10_000);
+    // No monotonic time elapses after a future instant, however slowly the test runs.
+    let instant = Instant::now() + Duration::from_secs(3_600);
+    for offset_ms in [0, 3_600_000, 0] {
+        network.get_observer(GATEWAY).observe_heartbeat(network.unix_ms + offset_ms, instant);
+    }
+    network.save_record(create_draw("b", 6));
+    network.unix_ms += 3_000;
+    network.wait_for_draw(0, 10);
+    assert_eq!(network.finish_app(), [(Redraw, vec![0, 1])]);
 }

@@ -2,7 +2,7 @@
 
 use wildgate_api::Receipt;
 use wildgate_findings::FindingName::{BetAfterDraw, Redraw};
-use wildgate_findings::{NotableRecords, Refusal, RefusedRequest};
+use wildgate_findings::{Inquiry, NotableRecords, Refusal, RefusedRequest};
 use wildgate_types::{Height, Position, Round};
 
 use crate::network::*;
@@ -336,13 +336,14 @@ fn draw_arrives_no_later_than_its_first_commit() {
 /// Draw `index` is pending from `1_000 * index + 1_000` for 500 ms. `OTHER_GATEWAY` reads all after the bet's arrival.
 #[test]
 fn bet_is_compared_with_each_draw_that_has_become_ready() {
-    for (draw_index, is_late) in (0..20).flat_map(|index| [(index, false), (index, true)]) {
+    let draw_indexes = (0..20).chain([127, 128, 170, 171, 298, 299]);
+    for (draw_index, is_late) in draw_indexes.flat_map(|index| [(index, false), (index, true)]) {
         let mut network = create_network();
         network.unix_ms = 1_000 * draw_index + if is_late { 1_499 } else { 1_500 };
         let notable = inspect_record(&network, &create_bet("t", 1), "bet");
-        for index in 0..20 {
+        for index in 0..300 {
             let draw = create_draw(&index.to_string(), 2 + index);
-            network.unix_ms = 100_000;
+            network.unix_ms = 1_000_000;
             let receipt = network.save_record(draw.clone());
             network.ready_rounds.insert(2 + index);
             network.save_record(create_bet("other", 1));
@@ -361,12 +362,14 @@ fn bet_is_compared_with_each_draw_that_has_become_ready() {
         let observer = network.get_observer(OTHER_GATEWAY);
         observer.observe_saved(notable, &receipt, &network, network.unix_ms);
         observer.observe_foreign_height(receipt.height, &network, network.unix_ms);
-        network.advance_time(10_000);
-        let ((list, _), is_merged) = (network.list_findings(None, true), (8..12).contains(&draw_index));
-        let expected = (is_late && !is_merged).then(|| (BetAfterDraw, vec![2 * draw_index, 40]));
+        let answer = observer.answer_inquiry(&Inquiry::default(), network.get_moment());
+        assert_eq!(answer.observations.len(), 2, "expected one list of draws and one report of the bet");
+        network.advance_time(100_000);
+        let ((list, _), is_merged) = (network.list_findings(None, true), (128..171).contains(&draw_index));
+        let expected = (is_late && !is_merged).then(|| (BetAfterDraw, vec![2 * draw_index, 600]));
         assert_eq!(
             (list.unchecked_request_count, summarize_list(list)),
-            (u64::from(is_merged && (is_late || draw_index < 11)), Vec::from_iter(expected)),
+            (u64::from(is_merged && (is_late || draw_index < 170)), Vec::from_iter(expected)),
             "draw_index={draw_index}, is_late={is_late}"
         );
     }
@@ -413,4 +416,36 @@ fn refused_bet_is_judged_although_another_gateway_saves_it() {
             );
         }
     }
+}
+
+#[test]
+fn key_of_a_saved_write_explains_no_bet_on_another_gateway() {
+    let (mut network, bet) = (create_network(), create_bet("other", 1));
+    network.get_observer(GATEWAY).observe_deferral(Some("1"), &[parse_record(&bet)], 0);
+    network.save_records("1", &[bet]);
+    let receipt = network.save_record(create_draw("a", 2));
+    observe_draw(&network, &receipt);
+    network.unix_ms = 100;
+    let notable = inspect_record(&network, &create_bet("t", 1), "1");
+    commit_bet(&mut network, notable);
+    assert_eq!(network.exit_app(), build_summary(true, 1));
+}
+
+/// `GATEWAY` has no admission time, as after a crash, and its report reaches the inspector last.
+#[test]
+fn report_of_a_refused_attempt_hides_no_report_of_the_saved_one() {
+    let (mut network, bet) = (create_network(), create_bet("t", 1));
+    let receipt = network.save_record(create_draw("a", 2));
+    observe_draw(&network, &receipt);
+    network.advance_time(1_000);
+    let (observer, notable) = (network.get_observer(OTHER_GATEWAY), inspect_record(&network, &bet, "bet"));
+    observer.observe_deferral(Some("bet"), &[parse_record(&bet)], network.unix_ms);
+    observer.observe_refused_records(&notable, true, network.unix_ms);
+    let height = network.save_records("bet", &[bet]).height;
+    let observer = network.get_observer(OTHER_GATEWAY);
+    observer.observe_foreign_requests(&network.locate_block(height), &network, network.unix_ms);
+    network.silent_node = Some(GATEWAY);
+    network.advance_time(1_000);
+    network.silent_node = None;
+    assert_eq!(network.finish_app(), [(BetAfterDraw, vec![0, 1])]);
 }
