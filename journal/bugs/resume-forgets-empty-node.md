@@ -5,4 +5,5 @@
 - **Cause:** A stop listed only the nodes that were wiped since the last launch, so the [later log](restore-keeps-log-of-wiped-node.md) stayed.
 - **Fix:** A launch marks the nodes of the stored list as wiped. The next stop lists those that still have no log.
 - **Cost:** None.
-- **Test:** `test_restore_keeps_log_of_node_wiped_before_resume`.
+- **Still open:** A kill forgets the list, as the model tester `fetches` showed. Keeping it stored while nodes run [was tried and undone](restore-keeps-log-of-wiped-node.md).
+- **Test:** `test_restore_keeps_log_of_node_wiped_before_resume`, which is expected to fail with a kill.

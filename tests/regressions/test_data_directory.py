@@ -360,7 +360,8 @@ def test_restore_keeps_log_of_wiped_node(start_network, tmp_path, fault):
     network.assert_command("audit")
 
 
-def test_restore_keeps_log_of_node_wiped_before_resume(start_network, tmp_path):
+@pytest.mark.parametrize("is_killed", [False, pytest.param(True, marks=pytest.mark.open_bug("has undone the restore"))])
+def test_restore_keeps_log_of_node_wiped_before_resume(start_network, tmp_path, is_killed):
     def save_on_all_validators(values):
         network.require_command("heal")
         network.require_command("status", "--wait", "60s")
@@ -371,7 +372,7 @@ def test_restore_keeps_log_of_node_wiped_before_resume(start_network, tmp_path):
     network = start_network('[[faults]]\ntype = "crash"\nvalidators = [3]')
     save_on_all_validators(range(5))
     network.inject_fault("crash", validators=[3], disk="wipe")
-    network.stop_nodes()
+    (network.kill_nodes if is_killed else network.stop_nodes)()
     network.start_nodes()
     network.stop_nodes()
     shutil.copytree(network.directory, tmp_path / "backup")
@@ -379,8 +380,9 @@ def test_restore_keeps_log_of_node_wiped_before_resume(start_network, tmp_path):
     save_on_all_validators(range(5, 15))
     network.stop_nodes()
     shutil.copytree(tmp_path / "backup", network.directory, dirs_exist_ok=True)
-    network.assert_launch()
-    assert network.read_values() == list(range(5))
+    result = network.launch_nodes()
+    assert result.returncode == 0, f"the launch has undone the restore, and failed: {result.stderr}"
+    assert network.read_values() == list(range(5)), "the launch has undone the restore"
 
 
 def test_restore_keeps_log_of_read_only_gateway(network, tmp_path):

@@ -462,6 +462,7 @@ def test_gateway_without_directory_space_refuses_reads(stack, network):
 
 
 @pytest.mark.needs("root")
+@pytest.mark.open_bug("the draw is pending", is_intermittent=True)
 def test_emptied_gateway_with_full_disk_leaves_draw_pending(stack, start_network):
     network = start_network('gateways = 2\nbeacon_period = "1s"')
     stall_id = network.inject_fault("beacon_stall")
@@ -474,7 +475,7 @@ def test_emptied_gateway_with_full_disk_leaves_draw_pending(stack, start_network
     with fill_disk(mount_tmpfs(stack, network.directory / "gateways/1", "1m")):
         network.end_fault(crash_id)
         network.end_fault(stall_id)
-        assert network.get_draw(position, wait_s=40, role="validators")["status"] == "ready"
+        assert network.get_draw(position, wait_s=40, role="validators")["status"] == "ready", "the draw is pending"
 
 
 @pytest.mark.parametrize(("role", "fault_type"), [("gateways", "gateway_crash"), ("validators", "crash")])

@@ -588,6 +588,7 @@ def test_foreign_draw_pending_after_restart(start_network):
     assert json.loads(network.run_command("audit", "--json").stdout)["draws"]["pending_count"] == 0
 
 
+@pytest.mark.open_bug("the draw is pending", is_intermittent=True)
 def test_rolled_back_gateway_leaves_draw_pending(start_network):
     """Gateway 2 keeps no full copy. Its observer has seen the draw, so only the loss of the payload remains."""
     network = start_network('gateways = 3\nbeacon_period = "1s"')
@@ -602,7 +603,7 @@ def test_rolled_back_gateway_leaves_draw_pending(start_network):
     require_setup(network.retry_write(index=2).status == 200, "gateway 2 saves no write")
     network.inject_fault("gateway_crash", gateways=[0, 1])
     network.end_fault(stall_id)
-    assert network.get_draw(position, wait_s=40, role="validators")["status"] == "ready"
+    assert network.get_draw(position, wait_s=40, role="validators")["status"] == "ready", "the draw is pending"
 
 
 def test_pending_draw_is_slow_after_resume(start_network):

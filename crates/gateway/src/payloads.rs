@@ -73,10 +73,7 @@ impl PayloadStore {
     ) -> anyhow::Result<Arc<DecodedBatch>> {
         let payload = match self.log.read_payload(height, batch_index) {
             Some(payload) => payload,
-            None => {
-                *self.last_miss_time.lock() = Some(Instant::now());
-                self.fetch_payload(height, batch_index).await?
-            }
+            None => self.fetch_payload(height, batch_index).await?,
         };
         Ok(Arc::new(DecodedBatch::from_verified_payload(header, &payload)))
     }
@@ -87,8 +84,8 @@ impl PayloadStore {
         locks.entry(height).or_default().clone()
     }
 
-    /// Fetches the block unless the log has the payload. The caller does not count for `has_recent_reader`.
-    pub async fn fetch_payload(&self, height: Height, batch_index: usize) -> anyhow::Result<Blob> {
+    async fn fetch_payload(&self, height: Height, batch_index: usize) -> anyhow::Result<Blob> {
+        *self.last_miss_time.lock() = Some(Instant::now());
         let _guard = self.get_fetch_lock(height).lock_owned().await;
         if let Some(payload) = self.log.read_payload(height, batch_index) {
             return Ok(payload);

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use wildgate_beacon::BatchRounds;
 use wildgate_payload::DecodedBatch;
-use wildgate_server::Readiness;
 use wildgate_types::{Height, History, Round};
 
 use crate::identity::list_draw_rounds;
@@ -20,7 +19,6 @@ const MAX_LOADED_BLOCK_COUNT: usize = 256;
 /// Scans the log, newest block first, at the start and whenever the client asks for it.
 pub(crate) async fn request_stored_rounds(gateway: Arc<Gateway>) {
     tokio::spawn(supply_batch_rounds(gateway.clone()));
-    tokio::spawn(fetch_missing_draws(gateway.clone()));
     loop {
         let rescan_count = gateway.client.get_status().round_rescan_count;
         for height in (1..=gateway.chain_index.get_committed_height().0).rev().map(Height) {
@@ -36,41 +34,6 @@ pub(crate) async fn request_stored_rounds(gateway: Arc<Gateway>) {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
-}
-
-/// Fetches the draws that the log lacks once the gateway has caught up, which requests their rounds.
-async fn fetch_missing_draws(gateway: Arc<Gateway>) {
-    while !matches!(*gateway.chain_index.read_readiness(), Readiness::Ready | Readiness::ReadOnly(_)) {
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
-    let heights = (1..=gateway.chain_index.get_committed_height().0).rev().map(Height);
-    let mut failed_heights = fetch_draws(&gateway, heights).await;
-    while !failed_heights.is_empty() {
-        tokio::time::sleep(POLL_INTERVAL).await;
-        failed_heights = fetch_draws(&gateway, failed_heights).await;
-    }
-}
-
-/// Returns the `heights` whose fetch failed.
-async fn fetch_draws(gateway: &Gateway, heights: impl IntoIterator<Item = Height>) -> Vec<Height> {
-    let mut failed_heights = Vec::new();
-    for height in heights {
-        let fetch_block = async {
-            let block = gateway.log.read_committed_block(height)?;
-            for (batch_index, header) in block.list_headers().enumerate() {
-                if header.draw_count > 0 && !gateway.log.has_payload(height, batch_index) {
-                    gateway.payloads.fetch_payload(height, batch_index).await?;
-                }
-            }
-            anyhow::Ok(())
-        };
-        if let Err(error) = fetch_block.await {
-            tracing::warn!("cannot fetch the draws at height {height}: {error:#}");
-            failed_heights.push(height);
-        }
-        tokio::task::yield_now().await;
-    }
-    failed_heights
 }
 
 /// Loads the payloads on which the cutoffs of another process's draws depend.
