@@ -5,4 +5,5 @@
 - **Cause:** The [table of refused keys](evicted-refusal-flags-timely-bet.md) kept an entry for 60 s, also after its write was saved.
 - **Fix:** The entry ends with the key's deferral, unless a bet of that write may have been evicted.
 - **Cost:** After over 32,768 refused or held bets, a reused key can still explain a late bet. The first probe of a write ends its key, and its evicted bets need the entry afterwards.
-- **Test:** `key_of_a_saved_write_explains_no_bet_on_another_gateway`.
+  The fix also [flags timely bets after a failover](failover-flags-timely-bets.md).
+- **Tests:** `key_of_a_saved_write_explains_no_bet_on_another_gateway`, and `key_of_a_saved_write_explains_no_bet_after_an_eviction`, which is expected to fail.

@@ -6,4 +6,5 @@
 - **Cause:** The gateway [reported a bet once per draw](second-draw-hides-late-bet.md), which overflowed the queues, and to limit that merged all but 16 draws.
 - **Fix:** It reports each list of draws once, and each bet once. The inspector probes the next draw of the list when the previous one acquits the bet.
 - **Cost:** Up to 4,096 lists per gateway in the inspector. To bound their size, a list still merges the middle ones of over 256 draws, and a bet that arrived among those counts as unchecked.
-- **Test:** `bet_is_compared_with_each_draw_that_has_become_ready`.
+  The probes of one list [can outlast the final query](serial-probes-leave-bets-unchecked.md).
+- **Tests:** `bet_is_compared_with_each_draw_that_has_become_ready`, and `timely_bet_among_over_256_unseen_draws_is_checked`, which is expected to fail.

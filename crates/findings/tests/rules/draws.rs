@@ -488,3 +488,20 @@ fn step_of_the_wall_clock_is_no_suspension() {
     network.wait_for_draw(0, 10);
     assert_eq!(network.finish_app(), [(Redraw, vec![0, 1])]);
 }
+
+#[test]
+#[should_panic(expected = "a polling app has a finding with step_ms=10000")]
+fn step_of_the_wall_clock_is_no_pause_of_the_app() {
+    for step_ms in [0, 10_000] {
+        let mut network = save_first_draw();
+        network.wait_for_draw(0, 10_000);
+        // No monotonic time elapses after a future instant.
+        let instant = Instant::now() + Duration::from_secs(3_600);
+        network.get_observer(GATEWAY).observe_heartbeat(network.unix_ms, instant);
+        network.unix_ms += 250 + step_ms;
+        network.get_observer(GATEWAY).observe_heartbeat(network.unix_ms, instant);
+        network.save_record(create_draw("b", 6));
+        network.wait_for_draw(0, 10);
+        assert_eq!(network.finish_app(), [], "a polling app has a finding with step_ms={step_ms}");
+    }
+}

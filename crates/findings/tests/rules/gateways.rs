@@ -1,9 +1,11 @@
 //! Bets on `OTHER_GATEWAY`, which learns of the commits and the batches of `GATEWAY` late.
 
+use std::ops::Range;
+
 use wildgate_api::Receipt;
 use wildgate_findings::FindingName::{BetAfterDraw, Redraw};
 use wildgate_findings::{Inquiry, NotableRecords, Refusal, RefusedRequest};
-use wildgate_types::{Height, Position, Round};
+use wildgate_types::{Height, Peer, Position, Round};
 
 use crate::network::*;
 
@@ -334,36 +336,36 @@ fn draw_arrives_no_later_than_its_first_commit() {
 }
 
 /// Draw `index` is pending from `1_000 * index + 1_000` for 500 ms. `OTHER_GATEWAY` reads all after the bet's arrival.
+fn save_bet_among_unseen_draws(draw_index: u64, is_late: bool) -> Network {
+    let mut network = create_network();
+    network.unix_ms = 1_000 * draw_index + if is_late { 1_499 } else { 1_500 };
+    let notable = inspect_record(&network, &create_bet("t", 1), "bet");
+    for index in 0..300 {
+        let draw = create_draw(&index.to_string(), 2 + index);
+        network.unix_ms = 1_000_000;
+        let receipt = network.save_record(draw.clone());
+        network.ready_rounds.insert(2 + index);
+        network.save_record(create_bet("other", 1));
+        network.get_observer(GATEWAY).observe_commit(receipt.height, 1_000 * index + 1_000);
+        network.get_observer(GATEWAY).observe_commit(receipt.height.get_next(), 1_000 * index + 1_500);
+        let observer = network.get_observer(OTHER_GATEWAY);
+        observer.observe_saved(inspect_record(&network, &draw, "draw"), &receipt, &network, network.unix_ms);
+        observer.observe_foreign_draw(parse_record(&draw).as_bytes(), receipt.first_position);
+    }
+    let receipt = network.save_record(create_bet("other", 1));
+    let observer = network.get_observer(OTHER_GATEWAY);
+    observer.observe_saved(notable, &receipt, &network, network.unix_ms);
+    observer.observe_foreign_height(receipt.height, &network, network.unix_ms);
+    let answer = observer.answer_inquiry(&Inquiry::default(), network.get_moment());
+    assert_eq!(answer.observations.len(), 2, "expected one list of draws and one report of the bet");
+    network
+}
+
 #[test]
 fn bet_is_compared_with_each_draw_that_has_become_ready() {
     let draw_indexes = (0..20).chain([127, 128, 170, 171, 298, 299]);
     for (draw_index, is_late) in draw_indexes.flat_map(|index| [(index, false), (index, true)]) {
-        let mut network = create_network();
-        network.unix_ms = 1_000 * draw_index + if is_late { 1_499 } else { 1_500 };
-        let notable = inspect_record(&network, &create_bet("t", 1), "bet");
-        for index in 0..300 {
-            let draw = create_draw(&index.to_string(), 2 + index);
-            network.unix_ms = 1_000_000;
-            let receipt = network.save_record(draw.clone());
-            network.ready_rounds.insert(2 + index);
-            network.save_record(create_bet("other", 1));
-            network.get_observer(GATEWAY).observe_commit(receipt.height, 1_000 * index + 1_000);
-            network.get_observer(GATEWAY).observe_commit(receipt.height.get_next(), 1_000 * index + 1_500);
-            let observer = network.get_observer(OTHER_GATEWAY);
-            observer.observe_saved(
-                inspect_record(&network, &draw, "draw"),
-                &receipt,
-                &network,
-                network.unix_ms,
-            );
-            observer.observe_foreign_draw(parse_record(&draw).as_bytes(), receipt.first_position);
-        }
-        let receipt = network.save_record(create_bet("other", 1));
-        let observer = network.get_observer(OTHER_GATEWAY);
-        observer.observe_saved(notable, &receipt, &network, network.unix_ms);
-        observer.observe_foreign_height(receipt.height, &network, network.unix_ms);
-        let answer = observer.answer_inquiry(&Inquiry::default(), network.get_moment());
-        assert_eq!(answer.observations.len(), 2, "expected one list of draws and one report of the bet");
+        let mut network = save_bet_among_unseen_draws(draw_index, is_late);
         network.advance_time(100_000);
         let ((list, _), is_merged) = (network.list_findings(None, true), (128..171).contains(&draw_index));
         let expected = (is_late && !is_merged).then(|| (BetAfterDraw, vec![2 * draw_index, 600]));
@@ -448,4 +450,102 @@ fn report_of_a_refused_attempt_hides_no_report_of_the_saved_one() {
     network.advance_time(1_000);
     network.silent_node = None;
     assert_eq!(network.finish_app(), [(BetAfterDraw, vec![0, 1])]);
+}
+
+#[test]
+#[should_panic(expected = "the timely bet is unchecked")]
+fn timely_bet_among_over_256_unseen_draws_is_checked() {
+    let mut network = save_bet_among_unseen_draws(150, false);
+    network.advance_time(100_000);
+    let (list, _) = network.list_findings(None, true);
+    assert_eq!(list.unchecked_request_count, 0, "the timely bet is unchecked");
+}
+
+#[test]
+#[should_panic(expected = "the late bet passed with delay_ms=5000")]
+fn bet_after_many_unseen_draws_is_judged_within_few_inquiries() {
+    for delay_ms in [100_000, 5_000] {
+        let mut network = save_bet_among_unseen_draws(299, true);
+        network.advance_time(delay_ms);
+        assert_eq!(
+            network.exit_app(),
+            [(BetAfterDraw, vec![598, 600])],
+            "the late bet passed with delay_ms={delay_ms}"
+        );
+    }
+}
+
+fn create_bets(key: &str, values: Range<u64>) -> Vec<serde_json::Value> {
+    values.map(|value| create_bet(key, value)).collect()
+}
+
+fn defer_records(network: &Network, gateway: Peer, idempotency_key: &str, records: &[serde_json::Value]) {
+    let records = Vec::from_iter(records.iter().map(parse_record));
+    network.get_observer(gateway).observe_deferral(Some(idempotency_key), &records, network.unix_ms);
+}
+
+#[test]
+#[should_panic(expected = "the late bet passed with deferred_count=70000")]
+fn key_of_a_saved_write_explains_no_bet_after_an_eviction() {
+    for deferred_count in [1, 70_000] {
+        let (mut network, bets) = (create_network(), create_bets("other", 0..1));
+        defer_records(&network, GATEWAY, "1", &bets);
+        defer_records(&network, GATEWAY, "2", &create_bets("unsaved", 0..deferred_count));
+        network.save_records("1", &bets);
+        let receipt = network.save_record(create_draw("a", 2));
+        observe_draw(&network, &receipt);
+        network.unix_ms = 100;
+        let notable = inspect_record(&network, &create_bet("t", 1), "1");
+        commit_bet(&mut network, notable);
+        assert_eq!(
+            network.exit_app(),
+            build_summary(true, 1),
+            "the late bet passed with deferred_count={deferred_count}"
+        );
+    }
+}
+
+/// `OTHER_GATEWAY` refuses `write_count` writes of `bet_count` bets before a draw. `GATEWAY` saves their retries after it,
+/// with `data_offset` added to each `data`.
+fn judge_failover(write_count: u64, bet_count: u64, data_offset: u64) -> Summary {
+    let mut network = create_network();
+    let create_write =
+        |index, offset| create_bets("t", index * bet_count + offset..(index + 1) * bet_count + offset);
+    for index in 0..write_count {
+        defer_records(&network, OTHER_GATEWAY, &index.to_string(), &create_write(index, 0));
+    }
+    network.save_record(create_draw("a", 2));
+    for index in 0..write_count {
+        let height = network.save_records(&index.to_string(), &create_write(index, data_offset)).height;
+        let observer = network.get_observer(OTHER_GATEWAY);
+        observer.observe_foreign_requests(&network.locate_block(height), &network, network.unix_ms);
+    }
+    for gateway in [GATEWAY, OTHER_GATEWAY] {
+        network.get_observer(gateway).observe_foreign_height(Height(u64::MAX), &network, network.unix_ms);
+    }
+    network.finish_app()
+}
+
+#[test]
+#[should_panic(expected = "timely bets have a finding with data_offset=100")]
+fn retry_with_other_data_on_another_gateway_is_not_late() {
+    for data_offset in [0, 100] {
+        assert_eq!(
+            judge_failover(1, 6, data_offset),
+            [],
+            "timely bets have a finding with data_offset={data_offset}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "timely bets have a finding with write_count=24")]
+fn retries_of_many_bets_on_another_gateway_are_not_late() {
+    for write_count in [8, 24] {
+        assert_eq!(
+            judge_failover(write_count, 1_000, 0),
+            [],
+            "timely bets have a finding with write_count={write_count}"
+        );
+    }
 }
