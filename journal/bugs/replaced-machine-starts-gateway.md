@@ -2,10 +2,9 @@
 
 - **Found by:** the model tester `migrations`. 0.3.0 has the second case too.
 - **How it showed:** A frozen machine was replaced, and then continued. If it had adopted the gateway, or was frozen during a `gateway_crash`, it started a process whose fence superseded the replacement's. Writes stayed at 503.
-- **Cause:** [The successor check](returning-machine-wins-after-heal.md) guarded only the restart for a heal. The permit, which every start needs, ignored it.
-- **Fix:** A supervisor to which a majority has reported no successor, and later one, grants no permit until the next heal or its own `adopt-gateway`.
-  Refusing every permit of a machine with a successor was rejected by reasoning: the record is permanent, and [the earlier directory may be the one to keep](replaced-machine-supersedes-replacement.md).
-- **Cost:** A machine that stays in use after a fresh copy was started by mistake needs one heal after it has learned of the copy. If a heal causes that exchange, it fails and asks for another.
-  That can recur after each `up` if only a minority has recorded the copy. No format changes.
-- **Limits** (by reading, not run): A supervisor whose first answers already name a successor takes them for an `up` after the replacement, and starts the gateway. So does a machine that is a majority by itself.
-- **Tests:** `test_replaced_adopter_takes_writes_back`, and `test_replaced_machine_starts_crashed_gateway`, which also shows that a heal permits later starts.
+- **Cause:** [The successor check](returning-machine-wins-after-heal.md) guards only the restart for a heal. The permit, which every start needs, ignores it.
+- **Failed attempt:** A supervisor to which a majority had reported no successor, and later one, granted no permit until the next heal. Both cases passed. But the record of a successor is permanent,
+  and [the earlier directory may be the one to keep](replaced-machine-supersedes-replacement.md). After a mistaken copy was removed, the model tester `permits` saw `heal` fail, and a timed `gateway_crash` never end despite two heals.
+  A reboot of either side still took the writes back. The change was undone.
+- **Related:** `adopt-gateway` on the machine whose gateway a removed copy has superseded exits with 0, and writes stay at 503, as that tester showed. It has no test, and no fix was tried.
+- **Tests:** `test_replaced_adopter_takes_writes_back` and `test_replaced_machine_starts_crashed_gateway` are expected to fail.

@@ -2,7 +2,6 @@
 //!
 //! A fence takes the writes away from every other process with the same key. One from the former machine of an
 //! adopted gateway would leave no gateway, because that machine stops its process once it learns of the adoption.
-//! One from a replaced machine would leave the writes with a process that clients do not reach.
 
 use std::time::Duration;
 
@@ -23,20 +22,6 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const START_TIMEOUT: Duration = Duration::from_secs(8);
 const START_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Whether a replacement of this machine keeps its gateway from starting a process.
-#[derive(Clone, Copy, Default, PartialEq)]
-enum SuccessorState {
-    #[default]
-    Unknown,
-    Absent,
-    /// The machine was replaced while this supervisor ran. No process starts while the plan has this `heal_count`.
-    Blocking {
-        heal_count: u64,
-    },
-    /// A start of this supervisor, a heal or an adoption has followed the replacement, so this machine may be in use.
-    Overridden,
-}
-
 #[derive(Default)]
 pub(crate) struct GatewayPermit {
     is_granted: bool,
@@ -50,7 +35,6 @@ pub(crate) struct GatewayPermit {
     is_successor_checked: bool,
     /// The plan's `heal_count` up to which no heal restarts the running process.
     start_heal_count: u64,
-    successor: SuccessorState,
 }
 
 impl GatewayPermit {
@@ -74,9 +58,6 @@ impl GatewayPermit {
         let needs_restart =
             is_new_adoption || (self.is_successor_checked && self.start_heal_count != heal_count);
         let can_run = should_run && status.process != ProcessState::Failed;
-        if self.is_blocked() && self.successor != (SuccessorState::Blocking { heal_count }) {
-            self.override_successor();
-        }
         self.is_needed = can_run && !status.was_ready && status.confirmed.is_none();
         self.is_granted &= can_run && !needs_restart;
         if !self.is_granted || !(self.is_superseded || is_replacement) {
@@ -87,32 +68,7 @@ impl GatewayPermit {
     }
 
     pub fn is_requested(&self) -> bool {
-        (self.needs_majority() && !self.is_granted) || self.needs_successor_check()
-    }
-
-    pub fn override_successor(&mut self) {
-        self.successor = SuccessorState::Overridden;
-    }
-
-    fn is_blocked(&self) -> bool {
-        matches!(self.successor, SuccessorState::Blocking { .. })
-    }
-
-    fn needs_majority(&self) -> bool {
-        self.is_needed && !self.is_blocked()
-    }
-
-    /// Records the answers of a majority that includes another machine.
-    fn update_successor(&mut self, has_successor: bool, heal_count: u64) {
-        self.successor = match (self.successor, has_successor) {
-            (SuccessorState::Unknown, false) => SuccessorState::Absent,
-            (SuccessorState::Unknown, true) => SuccessorState::Overridden,
-            (SuccessorState::Absent, true) => {
-                tracing::warn!("this machine was replaced; it starts no gateway process until the next heal");
-                SuccessorState::Blocking { heal_count }
-            }
-            (state, _) => state,
-        };
+        (self.is_needed && !self.is_granted) || self.needs_successor_check()
     }
 
     fn needs_successor_check(&self) -> bool {
@@ -158,7 +114,7 @@ impl Supervisor {
             ensure!(
                 start_time.elapsed() < START_TIMEOUT,
                 "gateway {index} has not started within {START_TIMEOUT:?}; it starts once its machine reaches \
-                 machines with more than half of the validators, and on a replaced machine after another heal"
+                 machines with more than half of the validators"
             );
             tokio::join!(self.refresh_statuses(), tokio::time::sleep(START_POLL_INTERVAL));
         }
@@ -167,7 +123,7 @@ impl Supervisor {
 
     pub(crate) async fn grant_permits(&self) {
         loop {
-            let starting = self.list_gateways(GatewayPermit::needs_majority);
+            let starting = self.list_gateways(|permit| permit.is_needed);
             let superseded = self.list_gateways(GatewayPermit::needs_successor_check);
             if !starting.is_empty() || !superseded.is_empty() {
                 let has_majority = self.replicate_to_majority().await;
@@ -175,12 +131,8 @@ impl Supervisor {
                     let state = &mut *self.state.lock();
                     for (identity, node) in &mut state.nodes {
                         let Some(permit) = &mut node.permit else { continue };
-                        let is_checked = starting.contains(identity) || superseded.contains(identity);
-                        if has_majority && is_checked && state.links.has_reachable_machine() {
-                            permit.update_successor(state.links.has_successor, state.plan.heal_count);
-                        }
                         if permit.is_needed && starting.contains(identity) {
-                            permit.is_granted = has_majority && !permit.is_blocked();
+                            permit.is_granted = has_majority;
                         }
                         if has_majority && permit.needs_successor_check() && superseded.contains(identity) {
                             permit.record_successor_check(state.links.has_successor, state.plan.heal_count);

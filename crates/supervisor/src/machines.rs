@@ -159,10 +159,6 @@ impl MachineLinks {
         self.coordinator = None;
     }
 
-    pub fn has_reachable_machine(&self) -> bool {
-        self.remotes.values().any(|remote| remote.is_reachable)
-    }
-
     pub fn list_unreachable(&self) -> impl Iterator<Item = usize> {
         self.remotes.iter().filter(|(_, remote)| !remote.is_reachable).map(|(machine, _)| *machine)
     }
@@ -532,12 +528,7 @@ impl Supervisor {
             self.add_node(identity, key_file.keys, listeners);
         }
         {
-            let state = &mut *self.state.lock();
-            let permit = state.nodes.get_mut(&identity).and_then(|node| node.permit.as_mut());
-            if let Some(permit) = permit.filter(|_| state.links.has_successor) {
-                permit.override_successor();
-            }
-            let adoptions = &mut state.plan.lasting.gateway_adoptions;
+            let adoptions = &mut self.state.lock().plan.lasting.gateway_adoptions;
             let sequence = adoptions.get(&index).map_or(0, |adoption| adoption.sequence + 1);
             adoptions.insert(index, Adoption { sequence, machine: settings.machine });
         }
