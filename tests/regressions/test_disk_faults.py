@@ -478,6 +478,36 @@ def test_emptied_gateway_with_full_disk_leaves_draw_pending(stack, start_network
         assert network.get_draw(position, wait_s=40, role="validators")["status"] == "ready", "the draw is pending"
 
 
+@pytest.mark.needs("root")
+@pytest.mark.open_bug("the draw is pending", is_intermittent=True)
+def test_full_disk_during_draw_leaves_draw_pending(stack, tmp_path, start_network):
+    def get_readiness_status():
+        return network.call_node("/readyz", index=2).status
+
+    def exhaust_log_space():
+        network.write_records([build_bet(os.urandom(300_000).hex())], index=2)
+        return get_readiness_status() == 503
+
+    network = start_network('gateways = 3\nbeacon_period = "1s"')
+    network.require_command("down")
+    gateway_directory = network.directory / "gateways/2"
+    run_tool("cp", "-a", gateway_directory, tmp_path / "copy")
+    run_tool("cp", "-aT", tmp_path / "copy", mount_tmpfs(stack, gateway_directory, "64m"))
+    stack.callback(network.stop_nodes)
+    network.start_nodes()
+    stall_id = network.inject_fault("beacon_stall")
+    with fill_disk(gateway_directory):
+        require_setup(wait_until(exhaust_log_space, 90), "gateway 2 is ready on a full disk")
+        position = network.save_draw("hand")
+        last_round = network.get_draw(position)["round"] + 12
+        require_setup(wait_until(lambda: network.get_status()["next_draw_round"] > last_round, 90), "no progress")
+    require_setup(wait_until(lambda: get_readiness_status() == 200, 90), "gateway 2 is not ready")
+
+    network.inject_fault("gateway_crash", gateways=[0, 1])
+    network.end_fault(stall_id)
+    assert network.get_draw(position, wait_s=30, role="validators")["status"] == "ready", "the draw is pending"
+
+
 @pytest.mark.parametrize(("role", "fault_type"), [("gateways", "gateway_crash"), ("validators", "crash")])
 def test_directory_deleted_during_start_stays_failed(network, role, fault_type):
     """A FIFO blocks the new process in its read of the genesis, before it enters its directory."""

@@ -11,10 +11,10 @@ import time
 
 import pytest
 
-from harness.conditions import map_concurrently
+from harness.conditions import map_concurrently, require_setup, wait_until
 from harness.namespaces import BRIDGE_ADDRESSES, require_private_namespaces
 from harness.processes import run_tool, start_process
-from harness.records import BET, build_bet
+from harness.records import BET, build_bet, build_draw
 
 pytestmark = pytest.mark.needs("root", "tc")
 
@@ -23,12 +23,15 @@ def build_random_records(record_count, byte_count):
     return [build_bet(base64.b64encode(os.urandom(byte_count)).decode()) for _ in range(record_count)]
 
 
-def start_with_slow_uplink(create_cluster, rate):
-    """Starts 100 validators on the first machine, and the gateway on a second one that sends at `rate`."""
+def start_with_slow_uplink(create_cluster, rate, validator_count=100):
+    """Starts the validators on the first machine, and the gateway on a second one that sends at `rate`."""
     cluster = create_cluster(2, has_namespaces=True)
     cluster.machines[1].host.limit_uplink(rate)
     cluster.init_network(
-        "validators = 100", "--gateway-hosts", cluster.machines[1].name, validator_machines=cluster.machines[:1]
+        f"validators = {validator_count}",
+        "--gateway-hosts",
+        cluster.machines[1].name,
+        validator_machines=cluster.machines[:1],
     )
     cluster.start_machines(cluster.machines)
     cluster.wait_for_gateway()
@@ -49,15 +52,21 @@ def test_large_write_stalls_slow_uplink(create_cluster):
     assert link["stats64"]["rx"]["bytes"] <= 200 * 10**6
 
 
-def test_backlog_never_drains_slow_uplink(stack, create_cluster):
-    """The load takes a little over half of the uplink, whose spare capacity drains the backlog in about 30 s."""
-    cluster = start_with_slow_uplink(create_cluster, "20mbit")
+def create_backlog(stack, cluster, paused_validator_count):
+    """Returns a `bench` process of 5,000 records/s, once the validators have been paused for 20 s."""
     command = cluster.build_command("bench", "--rate", 5_000, "--duration", "400s")
     bench = stack.enter_context(start_process(*command, stderr=subprocess.DEVNULL))
     stack.callback(bench.kill)
     time.sleep(10)
-    cluster.inject_fault("pause", validators=list(range(40)))
+    cluster.inject_fault("pause", validators=list(range(paused_validator_count)))
     time.sleep(20)
+    return bench
+
+
+def test_backlog_never_drains_slow_uplink(stack, create_cluster):
+    """The load takes a little over half of the uplink, whose spare capacity drains the backlog in about 30 s."""
+    cluster = start_with_slow_uplink(create_cluster, "20mbit")
+    bench = create_backlog(stack, cluster, paused_validator_count=40)
 
     # The leader may already have most of the backlog, and commit it before `heal` returns.
     start_time, start_count = time.monotonic(), cluster.get_status()["record_count"]
@@ -67,6 +76,46 @@ def test_backlog_never_drains_slow_uplink(stack, create_cluster):
     assert records_per_s >= 5_000
     assert cluster.write_records(timeout_s=40).status == 200
     assert bench.poll() is None
+
+
+@pytest.mark.open_bug("the backlog persists", is_intermittent=True)
+def test_backlog_persists_near_uplink_capacity(stack, create_cluster):
+    """The load takes 14.5 of 20 Mbit/s, so the spare capacity can drain the backlog in about 55 s."""
+    cluster = start_with_slow_uplink(create_cluster, "20mbit", validator_count=10)
+    create_backlog(stack, cluster, paused_validator_count=4)
+    require_setup(wait_until(lambda: cluster.heal_faults().status == 200, 120, 1), "the pause did not end")
+    time.sleep(100)
+    assert cluster.measure_write(5) < 5, "the backlog persists"
+
+
+@pytest.mark.open_bug("the ready gateway gave no receipt", is_intermittent=True)
+def test_missed_draws_delay_writes_after_reboot(create_cluster):
+    """The machine of gateway 2 is off during 300 batches, each with a draw and 100 kB of random data."""
+
+    def write_large_draw():
+        draw_id = os.urandom(16).hex()
+        draw = build_draw(draw_id, cluster.get_status()["next_draw_round"] + 1, key=draw_id)
+        return cluster.retry_write([draw, *build_random_records(1, 100_000)]).status == 200
+
+    cluster = create_cluster(5, has_namespaces=True)
+    gateway_hosts = ",".join(machine.name for machine in cluster.machines[:3])
+    cluster.init_network(
+        "validators = 4\ngateways = 3", "--gateway-hosts", gateway_hosts, validator_machines=cluster.machines[3:]
+    )
+    cluster.start_machines(cluster.machines)
+    cluster.wait_for_ready()
+    machine = cluster.machines[2]
+    machine.launcher.communicate()  # Closing its stdin stops the machine.
+    machine.launcher = None
+    for _ in range(300):
+        require_setup(wait_until(write_large_draw, 120), "a draw was not saved")
+
+    machine.host.limit_downlink("5mbit")
+    cluster.start_machines([machine])
+    require_setup(
+        wait_until(lambda: cluster.call_node("/readyz", index=2).status == 200, 240), "gateway 2 is not ready"
+    )
+    assert cluster.retry_write(timeout_s=10, index=2).status == 200, "the ready gateway gave no receipt"
 
 
 def test_shard_fetch_fails_on_slow_link(create_cluster):

@@ -399,6 +399,20 @@ fn the_reading_of_an_embedded_client_exempts_draws_only_above_its_first_height()
     }
 }
 
+/// A known issue in README.md. The restored chain ends at height 5. A client that was paused across the restore
+/// replies with height 216 of the abandoned chain, and then verifies its buffered commits up to height 230.
+#[test]
+#[should_panic(expected = "the abandoned chain exempts draws")]
+fn buffered_commits_of_an_abandoned_chain_exempt_no_draw() {
+    let mut cluster = resume_with_drift(1);
+    connect_writer(&mut cluster, SECOND_WRITER);
+    answer_height_requests(&mut cluster, SECOND_WRITER, 216);
+    let list = build_list(230);
+    cluster.operators.iter_mut().for_each(|operator| _ = operator.record_readings(ProducerId(1), &list));
+    answer_height_requests(&mut cluster, PRODUCER, 5);
+    assert_eq!(get_drift_height(&cluster).unwrap(), 5, "the abandoned chain exempts draws");
+}
+
 #[test]
 fn a_stored_height_is_confirmed_by_an_idle_gateway_but_not_by_an_embedded_client() {
     let mut cluster = Cluster::new();
