@@ -32,6 +32,7 @@ A short delay beside a write stands for the preemption that the woken reader cau
 | A draw is not late | A commit takes less than 1.5 s. This one was found by reading, and failed in no run. |
 | Tests that stop a process | SIGSTOP takes effect before `kill` returns. At a load average of 95, a gateway answered 23 of 200 requests that were sent after it. The harnesses now wait for the stop. |
 | A waiting receipt of a lost machine | Listing a machine's processes takes under 0.7 s. It failed once in 15 runs, and always with a scan of 0.8 s. The test now lists them first. |
+| Many withheld rounds | 100 validators commit 2,200 blocks with draws in 400 s. At a load average of 150 to 300 that took 217 to 374 s, and on tmpfs up to 311 s. It failed in no run. The set-up now requires 100 blocks in each 100 s. |
 
 ## Causes in the product
 
@@ -45,3 +46,4 @@ A short delay beside a write stands for the preemption that the woken reader cau
 | An export without the last receipt, after `down` | The same, and the stop killed both. | A gateway gets SIGTERM, and writes its log. |
 | A process outlived a killed `run`, once | Presumably the kill came between the start of the command and its registration. | The child registers itself before `exec`. |
 | One retry storm found twice | A connection was identified by its task, which changes when it moves to another thread. | It is identified by its index. |
+| No `abandoned_write` after `final=true` | An inquiry's latency counted as the attempt's age. | The supervisor [keeps a bound](bugs/slow-inquiry-hides-abandoned-write-after-final-query.md) of the exit's time. |

@@ -644,7 +644,9 @@ def test_withheld_rounds_stop_other_rounds(start_network):
             heights.add(receipt["height"])
 
     with repeat_in_background(submit_selected_draw, thread_count=2):
-        require_setup(wait_until(lambda: len(heights) >= 2_200, 400), f"only {len(heights)} blocks have draws")
+        for block_count in range(100, 2_201, 100):
+            has_progress = wait_until(lambda block_count=block_count: len(heights) >= block_count, 100)
+            require_setup(has_progress, f"only {len(heights)} blocks have draws")
 
     assert network.get_draw(network.save_draw("unselected"), wait_s=30)["status"] == "ready"
 
