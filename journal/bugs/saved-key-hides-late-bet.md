@@ -7,3 +7,4 @@
 - **Cost:** After over 32,768 refused or held bets, a reused key can still explain a late bet. The first probe of a write ends its key, and its evicted bets need the entry afterwards.
   The fix also [flags timely bets after a failover](failover-flags-timely-bets.md).
 - **Tests:** `key_of_a_saved_write_explains_no_bet_on_another_gateway`, and `key_of_a_saved_write_explains_no_bet_after_an_eviction`, which is expected to fail.
+- **Also open, without a test:** A refusal counts its key twice, so the save does not end it, as the model tester `cashiers` showed. 0.3.0 reported such a bet. No fix was tried, since one count would probably widen [the false finding after a failover](failover-flags-timely-bets.md).
