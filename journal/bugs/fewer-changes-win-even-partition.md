@@ -9,11 +9,8 @@
 **Rejected fixes** (by reasoning, not run): Comparing the counts first lets a minority outrank a majority. Sending the time to the followers leaves them one exchange behind, so the same side wins.
 Raising the time only once a majority has confirmed a change would remove the cause, but changes the version of a plan that is already replicated and stored.
 
-**Fix:** A machine discards its time of the last majority once failed exchanges leave it in a minority. Its changes then keep the time of the plan, like those of a former follower.
+**Failed attempts:** A machine discarded its time of the last majority once failed exchanges left it in a minority. The model tester `interims` showed that a former interim coordinator then won with fewer changes.
+Clearing the time at each update from a coordinator fixed that. But the model tester `followers` showed that either change let an isolated machine replace a majority's fault: with a second broken link,
+or when the coordinator returned during the request. That is worse, so both were undone.
 
-**Cost:** None. Versions still only rise, and no stored format changes.
-
-**Open:** A change before the first failed exchange, about 3 s into the partition, still has the later time. A wait for a majority before each change has not been tried.
-`test_change_before_detection_wins_even_partition` is expected to fail. Its one fault has no duration, since a timed fault waits for the failed exchange.
-
-**Test:** `test_fewer_changes_win_even_partition`. Its set-up now also waits until the coordinator has detected the partition.
+**Tests:** `test_fewer_changes_win_even_partition` and `test_change_before_detection_wins_even_partition` are expected to fail.

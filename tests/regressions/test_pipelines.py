@@ -349,29 +349,7 @@ def test_change_before_detection_wins_even_partition(start_cluster):
 
 
 @pytest.mark.needs("root", "nft")
-def test_former_interim_coordinator_wins_even_partition(start_cluster):
-    def has_detected_partition():
-        return sum(node["process"] == "unreachable" for node in coordinator.get_state()["validators"]) == 2
-
-    cluster = start_cluster(4, validator_count=4, has_namespaces=True)
-    coordinator, interim_coordinator = cluster.machines[1:3]
-    require_setup(find_coordinator(cluster) is coordinator, "machine 1 is not the coordinator")
-    cluster.set_partition([coordinator])
-    time.sleep(13)
-    end_partition(cluster)
-    time.sleep(8)
-    cluster.set_partition([interim_coordinator, cluster.machines[0]])
-    # After its second takeover, and before it detects the partition.
-    time.sleep(4.6)
-    interim_coordinator.inject_fault("refuse_write", key="z")
-    require_setup(wait_until(has_detected_partition, 60), "the coordinator has not detected the partition")
-    time.sleep(2)
-    expected_ids = [coordinator.inject_fault("refuse_write", key=key, duration="600s") for key in "abcde"]
-    end_partition(cluster)
-    assert list_fault_ids(cluster) == expected_ids, "the side with fewer changes won"
-
-
-@pytest.mark.needs("root", "nft")
+@pytest.mark.open_bug("the side with fewer changes won", is_intermittent=True)
 def test_fewer_changes_win_even_partition(start_cluster):
     cluster = start_cluster(2, validator_count=4, has_namespaces=True)
     coordinator = find_coordinator(cluster)

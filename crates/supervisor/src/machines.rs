@@ -106,8 +106,7 @@ pub(crate) struct MachineLinks {
     confirmed_height: Height,
     /// The confirmed height at the latest `start_catch_up` on any machine.
     pub catch_up_height: Height,
-    /// When this machine last sent a plan that machines with more than half of the validators answered. It is 0 once
-    /// that majority is silent or another machine coordinates, so that it favors no side of an even partition.
+    /// When this machine last sent a plan that machines with more than half of the validators answered.
     pub majority_clock_ms: u64,
     /// No deferred loss of the plan has started after this time.
     pub deferral_time: Instant,
@@ -430,9 +429,6 @@ impl Supervisor {
                 replacements,
             }) = response
             else {
-                if state.links.is_in_minority(self.get_settings()) {
-                    state.links.majority_clock_ms = 0;
-                }
                 return;
             };
             remote.statuses = statuses.into_iter().collect();
@@ -476,7 +472,6 @@ impl Supervisor {
             if is_coordinator {
                 links.coordinator = Some((machine, Instant::now()));
                 links.is_coordinator_in_minority = update.is_in_minority;
-                links.majority_clock_ms = 0;
             }
             if let Some(incarnation) = update.new_incarnation {
                 state.is_history_stored &= !state.history.record_replacement(machine, incarnation);
