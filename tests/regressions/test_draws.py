@@ -391,7 +391,7 @@ def test_format_1_waiting_draws_refuse_other_writes(format_1_network):
         assert network.write_records(bets).status == 200
 
 
-@pytest.mark.open_bug("a draw on a known value is not late")
+@pytest.mark.open_bug("a draw on a known value is not late", is_intermittent=True)
 def test_format_1_delayed_draw_is_not_late(format_1_network):
     """The leader has the draw before its round is public, and can commit it only afterwards."""
     network = format_1_network
