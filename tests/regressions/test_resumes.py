@@ -5,13 +5,16 @@ import json
 import os
 import shutil
 import subprocess
+import time
 
 import pytest
 
 from harness.clocks import build_clock_environment
-from harness.conditions import wait_until
+from harness.conditions import require_setup, wait_until
 from harness.processes import REPOSITORY, start_process
 from harness.records import build_bet
+
+READY_TIMEOUT_S = 120
 
 
 def test_peer_log_is_accepted_with_one_data_shard(network):
@@ -66,13 +69,10 @@ def test_single_host_reports_ready_early(create_cluster):
         cluster.machines[0].kill_processes()
 
 
-def build_injection_prefix(clock_directory, path, system_call, effect):
-    """A command prefix that applies `effect` to each `system_call` on `path`, with clocks ten times as fast."""
-    (clock_path := clock_directory / "clock").write_text("+0 x10\n")
-    variables = build_clock_environment(clock_path) | {"FAKETIME_DONT_FAKE_MONOTONIC": "0"}
+def build_injection_prefix(path, system_call, effect):
+    """A command prefix that applies `effect` to each `system_call` on `path`."""
     prefix = ["strace", "-f", "--seccomp-bpf", "-o", "/dev/null", "-P", path]
-    prefix += ["-e", f"trace={system_call}", "-e", f"inject={system_call}:{effect}", "env"]
-    return [*prefix, *map("=".join, variables.items())]
+    return [*prefix, "-e", f"trace={system_call}", "-e", f"inject={system_call}:{effect}"]
 
 
 @pytest.mark.needs("strace")
@@ -80,7 +80,10 @@ def test_index_retries_keep_launch_waiting(tmp_path, network, create_network):
     network.save_records(key="bet-1")
     network.stop_nodes()
     path = network.directory / "gateways/0/idempotency.index"
-    failing = create_network(network.directory, prefix=build_injection_prefix(tmp_path, path, "pwrite64", "error=EIO"))
+    (clock_path := tmp_path / "clock").write_text("+0 x10\n")
+    variables = build_clock_environment(clock_path) | {"FAKETIME_DONT_FAKE_MONOTONIC": "0"}
+    prefix = [*build_injection_prefix(path, "pwrite64", "error=EIO"), "env", *map("=".join, variables.items())]
+    failing = create_network(network.directory, prefix=prefix)
     with start_process(*failing.build_command("up"), stderr=subprocess.PIPE) as launcher:
         has_ended = wait_until(lambda: launcher.poll() is not None, 60)
         network.stop_nodes()
@@ -89,15 +92,17 @@ def test_index_retries_keep_launch_waiting(tmp_path, network, create_network):
 
 
 @pytest.mark.needs("strace")
-def test_slow_replay_exceeds_ready_timeout(tmp_path, start_network, create_network):
-    """About 40 reads of one log take 0.4 s each, and the clocks make the timeout of 120 s last 12 s."""
+def test_slow_replay_exceeds_ready_timeout(start_network, create_network):
+    """About 40 reads of one log take 4 s each. Faster clocks would also multiply the latency of strace."""
     network = start_network("epoch_length = 4")
     for _ in range(8):
         network.save_records([build_bet(os.urandom(500_000).hex())])
     network.stop_nodes()
-    prefix = build_injection_prefix(tmp_path, network.directory / "validators/0/chain.log", "read", "delay_enter=400ms")
-    slow = create_network(network.directory, prefix=prefix)
+    prefix = build_injection_prefix(network.directory / "validators/0/chain.log", "read", "delay_enter=4s")
+    slow, start_time = create_network(network.directory, prefix=prefix), time.monotonic()
     with start_process(*slow.build_command("up", "--json")) as launcher:
         descriptor_line = launcher.stdout.readline()
+        duration_s = time.monotonic() - start_time
         network.stop_nodes()
         assert descriptor_line, "the network did not become ready"
+    require_setup(duration_s > READY_TIMEOUT_S, f"the launch took only {duration_s:.0f} s")

@@ -17,20 +17,33 @@ from harness.processes import run_tool
 SECTOR_BYTES = 512
 
 
-def copy_files(source, target, pattern="*", log_delay_s=0.0):
-    """Copies the files that match `pattern` in alphabetical order."""
+def copy_files(source, target, pattern="*", wait_for_log=None):
+    """Copies the files that match `pattern` in alphabetical order, and calls `wait_for_log` before each log."""
     for path in sorted(path for path in source.directory.rglob(pattern) if path.is_file()):
         output_path = target.directory / path.relative_to(source.directory)
         output_path.parent.mkdir(parents=True, exist_ok=True)
-        time.sleep(log_delay_s * (path.name == "chain.log"))
+        if wait_for_log and path.name == "chain.log":
+            wait_for_log(path)
         with contextlib.suppress(FileNotFoundError):
             shutil.copy(path, output_path)
 
 
+def count_data_frames(log_path):
+    content = log_path.read_bytes()
+    return sum(content[offset] == DATA_KIND for offset in list_frame_offsets(content)[:-1])
+
+
 def copy_under_load(network, copy):
+    """Each log is copied at least 0.2 s after the previous one, and has the data of at least 4 more blocks."""
+
+    def wait_for_growth(log_path):
+        min_count = max(map(count_data_frames, network.directory.glob("*/*/chain.log"))) + 4
+        time.sleep(0.2)
+        require_setup(wait_until(lambda: count_data_frames(log_path) >= min_count, 60), f"{log_path} does not grow")
+
     network.save_values(range(5))
     with repeat_in_background(network.write_records, 0.005, thread_count=3):
-        copy_files(network, copy, log_delay_s=0.2)
+        copy_files(network, copy, wait_for_log=wait_for_growth)
     network.stop_nodes()
     return copy
 
