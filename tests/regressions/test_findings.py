@@ -14,7 +14,7 @@ from harness.clocks import build_clock_environment, set_clock_offset
 from harness.conditions import map_concurrently, repeat_in_background, require_setup, wait_until
 from harness.connections import format_headers, open_connection, read_message
 from harness.processes import send_signal
-from harness.records import BET, build_draw
+from harness.records import BET, MAX_ARRIVAL_ERROR_S, build_draw
 
 
 def assert_no_finding(run):
@@ -350,6 +350,7 @@ def test_failover_leaves_refusal_for_late_bet(start_run, late_index):
     require_setup(run.write_records(key="first").status == 429, "the first bet was not refused")
     run.save_records(key="first", index=1)
     run.save_draw("spin")
+    time.sleep(MAX_ARRIVAL_ERROR_S)
     run.save_records(key="late", index=late_index)
     assert "bet_after_draw" in run.finish_run()["finding_counts"], "the refusal explains the late bet"
 
@@ -386,12 +387,32 @@ def test_false_bet_after_draw_on_lagging_gateway(start_run):
     assert_no_finding(run)
 
 
+def send_late_bet_to_paused_gateway(run, gateway_index, key, delay_s):
+    """The bet follows the receipt of its draw by `delay_s`."""
+    with open_connection(run.get_url(index=gateway_index)) as connection:
+        with pause_nodes(run, "gateways", [gateway_index]):
+            run.save_draw("spin", key=key)
+            time.sleep(delay_s)
+            connection.send(encode_bet_request(run, False, key))
+            time.sleep(0.03)
+        read_receipts(connection, 1)
+
+
 def test_late_bet_passes_on_lagging_gateway(start_run):
     run = start_run("gateways = 3")
     run.inject_fault("beacon_stall")
-    run.save_draw("spin")
-    run.save_records(index=2)
+    send_late_bet_to_paused_gateway(run, 2, "table", MAX_ARRIVAL_ERROR_S)
     assert run.finish_run()["finding_counts"] == {"bet_after_draw": 1}
+
+
+@pytest.mark.open_bug("a late bet has no finding", is_intermittent=True)
+def test_timer_tick_hides_late_bet(start_run):
+    """Whether a bet passes depends on the phase of the kernel's timer."""
+    run = start_run("gateways = 2")
+    run.inject_fault("beacon_stall")
+    for key in map(str, range(40)):
+        send_late_bet_to_paused_gateway(run, 1, key, 0)
+    assert run.finish_run()["finding_counts"] == {"bet_after_draw": 40}, "a late bet has no finding"
 
 
 def save_bet_after_waits(run, start_delay_s):

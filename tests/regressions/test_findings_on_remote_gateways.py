@@ -1,20 +1,37 @@
 """Findings do not depend on the machine of the gateway that gets a request."""
 
+import contextlib
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from harness.conditions import require_setup, wait_until
 from harness.processes import list_process_tree, send_signal
-from harness.records import BET, build_draw
+from harness.records import BET, MAX_ARRIVAL_ERROR_S, build_draw
+
+
+def read_memory_files(pid):
+    """Returns their joined content, which includes a gateway's event log."""
+    content = b""
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if str(path.readlink()).startswith("/memfd:wildgate"):
+                with path.open("rb") as file:
+                    content += file.read(1 << 20)
+    return content
 
 
 def test_late_bet_passes_on_lagging_remote_gateway(start_cluster):
+    """Only the report of the commit dates the draw more exactly than the clocks' offset is known."""
     cluster = start_cluster(4, "gateways = 3", validator_count=4)
     for index in range(3):
         cluster.retry_write(index=index).require_body()
     cluster.inject_fault("beacon_stall")
+    pid = cluster.get_state()["gateways"][2]["pid"]
     cluster.save_draw("spin")
+    assert b'{"CommitReported":' in read_memory_files(pid), "the receipt preceded the report of the commit to gateway 2"
+    time.sleep(MAX_ARRIVAL_ERROR_S)
     cluster.save_records(index=2)
     finding_counts = cluster.call_control("/v1/findings").require_body()["finding_counts"]
     assert finding_counts == {"bet_after_draw": 1}, "the late bet has no finding"

@@ -8,6 +8,8 @@ import struct
 BET = {"kind": "bet", "key": "table", "data": {"player": "ana", "amount": 5}}
 DIE = {"type": "integers", "min": 1, "max": 6, "count": 1}
 HAND = {"type": "shuffle", "size": 52, "count": 5}
+# The kernel dates a request that waits in its socket by its last timer tick, which a descheduled virtual CPU delays.
+MAX_ARRIVAL_ERROR_S = 0.1
 
 
 def build_bet(data):
