@@ -4,8 +4,6 @@ import json
 import signal
 import time
 
-import pytest
-
 from harness.clocks import build_clock_environment, set_clock_offset
 from harness.conditions import require_setup, wait_until
 from harness.processes import send_signal
@@ -27,9 +25,8 @@ def test_slow_inquiry_hides_abandoned_write_after_final_query(network):
     assert json.loads(path.read_text())["finding_counts"] == {"abandoned_write": 1}
 
 
-@pytest.mark.open_bug("a write that the app may still retry has a finding", is_intermittent=True)
 def test_clock_step_gives_abandoned_write(start_network, tmp_path):
-    """It passes if a periodic inspection collects the lost write before the final query."""
+    """The step has no effect if a periodic inspection collects the lost write before the final query."""
     clock_path = tmp_path / "clock"
     set_clock_offset(clock_path, 0)
     network = start_network(environment=build_clock_environment(clock_path))

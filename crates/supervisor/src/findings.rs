@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -45,6 +46,8 @@ const DECISION_TIMEOUT: Duration = Duration::from_millis(2_500);
 /// A gateway that does not answer delays a stop by at most this, and then counts as unchecked.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
 const DECISION_INTERVAL: Duration = Duration::from_millis(200);
+/// Covers the truncation of two clock readings and their ages to milliseconds.
+const CLOCK_TOLERANCE_MS: u64 = 2;
 const FINDINGS_FORMAT_VERSION: u32 = 1;
 
 /// The content of `findings.json`.
@@ -65,12 +68,32 @@ pub(crate) struct FindingState {
     silent_gateway_count: AtomicUsize,
     /// The last report of the app's exit; `None` if the app has lost a receipt since.
     app_exit: Mutex<Option<AppExit>>,
+    /// Of each node's last answer while its process ran.
+    clock_samples: Mutex<BTreeMap<Peer, ClockSample>>,
+}
+
+/// A node's clock read `unix_ms` during `round_trip`.
+#[derive(Clone)]
+struct ClockSample {
+    unix_ms: u64,
+    round_trip: RangeInclusive<Instant>,
+}
+
+impl ClockSample {
+    /// The bounds of that clock at the later `time`, unless it has stepped.
+    fn extrapolate_time(&self, time: Instant) -> RangeInclusive<u64> {
+        let add_age =
+            |sample_time: &Instant| self.unix_ms + time.duration_since(*sample_time).as_millis() as u64;
+        add_age(self.round_trip.end())..=add_age(self.round_trip.start())
+    }
 }
 
 struct AppExit {
     time: Instant,
     /// The lowest upper bound of `time` on each node's clock. An answer's bound exceeds it by the inquiry's latency.
     bounds_unix_ms: BTreeMap<Peer, u64>,
+    /// `FindingState::clock_samples` at `time`.
+    earlier_samples: BTreeMap<Peer, ClockSample>,
 }
 
 impl AppExit {
@@ -82,7 +105,14 @@ impl AppExit {
         if answer.clock_unix_ms.is_some() {
             *known_unix_ms = bound_unix_ms;
         }
-        has_attempt_after(answer, bound_unix_ms)
+        // After a step back, an attempt may have its start from the clock as it was before.
+        let earlier_bounds = self.earlier_samples.get(&node).map(|sample| sample.extrapolate_time(self.time));
+        let earlier_bounds =
+            earlier_bounds.filter(|bounds| *bounds.start() > bound_unix_ms + CLOCK_TOLERANCE_MS);
+        has_attempt_after(
+            answer,
+            earlier_bounds.map_or(bound_unix_ms, |bounds| bounds.end() + CLOCK_TOLERANCE_MS),
+        )
     }
 }
 
@@ -97,6 +127,7 @@ impl FindingState {
             direct_read_counts: Default::default(),
             silent_gateway_count: 0.into(),
             app_exit: Mutex::default(),
+            clock_samples: Mutex::default(),
         }
     }
 }
@@ -133,10 +164,12 @@ fn is_stopped_gateway(node: &NodeState) -> bool {
     node.role == Role::Gateway && matches!(node.process, ProcessState::Crashed | ProcessState::Failed)
 }
 
+/// A start that is ahead of the node's clock precedes a step back, so it cannot be compared with `unix_ms`.
 fn has_attempt_after(answer: &InquiryAnswer, unix_ms: u64) -> bool {
     answer.observations.iter().any(|(_, observation)| match observation {
         Observation::ReceiptLost { attempt, .. } | Observation::RetryLost { attempt, .. } => {
             attempt.start_unix_ms > unix_ms
+                && answer.clock_unix_ms.is_none_or(|clock_ms| attempt.start_unix_ms <= clock_ms)
         }
         _ => false,
     })
@@ -255,6 +288,10 @@ impl Supervisor {
             let result = result.map(|(inquiry, answer)| {
                 direct_read_counts.insert(identity, count_direct_reads(node));
                 self.findings.app_exit.lock().take_if(|exit| exit.add_answer(identity, start_time, &answer));
+                if let Some(unix_ms) = answer.clock_unix_ms {
+                    let sample = ClockSample { unix_ms, round_trip: start_time..=Instant::now() };
+                    self.findings.clock_samples.lock().insert(identity, sample);
+                }
                 let InquiryProgress { has_news, has_backlog } =
                     inspector.apply_answer(identity, &inquiry, answer);
                 progress.has_news |= has_news;
@@ -342,8 +379,9 @@ impl Supervisor {
         is_final: bool,
     ) -> Vec<FindingList> {
         if is_final {
+            let earlier_samples = self.findings.clock_samples.lock().clone();
             *self.findings.app_exit.lock() =
-                Some(AppExit { time: Instant::now(), bounds_unix_ms: BTreeMap::new() });
+                Some(AppExit { time: Instant::now(), bounds_unix_ms: BTreeMap::new(), earlier_samples });
         }
         self.refresh_statuses().await;
         let deadline = Instant::now() + DECISION_TIMEOUT;
@@ -408,4 +446,49 @@ pub(crate) async fn get_findings(
     let Query(FindingQuery { key, is_final }) =
         query.map_err(|rejection| Problem::new(StatusCode::BAD_REQUEST, rejection.body_text()))?;
     Ok(Json(supervisor.wait_for_findings(&[key.as_deref()], is_final).await.swap_remove(0)))
+}
+
+#[cfg(test)]
+mod tests {
+    use wildgate_findings::Attempt;
+    use wildgate_types::{Height, ProducerId};
+
+    use super::*;
+
+    /// Without its step back by `step_ms`, the gateway's clock reads 100,000 ms at the exit.
+    #[test]
+    fn step_back_of_the_clock_moves_no_attempt_after_the_exit() {
+        for (has_sample, step_ms, inquiry_delay_ms, start_unix_ms, is_after_exit) in [
+            (false, 5_000, 10, 99_900, false),
+            (true, 1_000, 3_000, 99_900, false),
+            (true, 1_000, 3_000, 101_000, true),
+            (true, 0, 3_000, 100_000, false),
+            (true, 0, 3_000, 100_001, true),
+            (false, 0, 3_000, 100_001, true),
+        ] {
+            let (node, sample_time) = (Peer::Producer(ProducerId(0)), Instant::now());
+            let round_trip = sample_time..=sample_time + Duration::from_millis(400);
+            let sample = has_sample.then_some((node, ClockSample { unix_ms: 99_200, round_trip }));
+            let time = sample_time + Duration::from_secs(1);
+            let mut exit = AppExit {
+                time,
+                bounds_unix_ms: BTreeMap::new(),
+                earlier_samples: BTreeMap::from_iter(sample),
+            };
+            let attempt =
+                Attempt { key_hash: None, start_unix_ms, end_unix_ms: start_unix_ms, end_height: Height(1) };
+            let unix_ms = 100_000 - step_ms + inquiry_delay_ms;
+            let answer = InquiryAnswer {
+                unix_ms,
+                clock_unix_ms: Some(unix_ms),
+                observations: vec![(start_unix_ms, Observation::RetryLost { attempt, was_withheld: false })],
+                ..InquiryAnswer::default()
+            };
+            assert_eq!(
+                exit.add_answer(node, time + Duration::from_millis(inquiry_delay_ms), &answer),
+                is_after_exit,
+                "has_sample={has_sample}, step_ms={step_ms}, start_unix_ms={start_unix_ms}"
+            );
+        }
+    }
 }
