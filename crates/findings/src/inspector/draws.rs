@@ -456,9 +456,11 @@ impl SuspectDraws {
                 create_redraw_finding((draw.position, draw.round), (second.position, second.round))
             }
             SuspicionKind::LateBets { bets } => {
+                // `may_be_timely` holds for any bet on an unseen draw until a gateway has answered its probe.
+                let has_unprobed_bet = bets.values().any(|bet| bet.commit_times.is_empty());
                 let bets = bets.iter().filter(|(_, bet)| !bet.may_be_timely());
                 if bets.clone().next().is_none() {
-                    return Judgement::Correct;
+                    return if has_unprobed_bet { second.judge_unprobed() } else { Judgement::Correct };
                 }
                 if bets.clone().all(|(_, bet)| bet.is_unchecked) {
                     return Judgement::Undecidable;

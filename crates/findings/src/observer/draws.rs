@@ -210,6 +210,9 @@ pub struct NotableRecords {
     /// The deferrals that the write ends: of its request and of its bets.
     #[serde(skip)]
     pub(super) fingerprints: Vec<u64>,
+    /// On one of several gateways, the fingerprint of the write's idempotency key if that has a deferral.
+    #[serde(skip)]
+    pub(super) deferred_key_hash: Option<u64>,
     /// If a fault holds this attempt, the result of its `observe_deferral`.
     #[serde(skip)]
     pub held_fingerprints: Vec<u64>,
@@ -329,6 +332,14 @@ impl DrawTable {
                     attempts.unsaved_count = 0;
                 }
             }
+        }
+    }
+
+    /// A gateway saves one write per idempotency key, however many of its attempts `unsaved_count` has.
+    pub fn end_key_deferral(&mut self, key_hash: u64) {
+        if let Some(deferral) = self.deferrals.get_value_mut(&key_hash) {
+            deferral.unsaved_count = 1;
+            self.end_deferrals(&[key_hash]);
         }
     }
 
@@ -589,6 +600,7 @@ impl NodeObserver {
         let mut notable = NotableRecords {
             draw_count,
             attempt_hash,
+            deferred_key_hash: (is_retry && self.has_other_gateways()).then_some(attempt_hash),
             arrival_unix_ms: unix_ms,
             inspection_unix_ms: unix_ms,
             ..Default::default()
@@ -745,6 +757,9 @@ impl NodeObserver {
         }
         self.end_hold(notable.held_fingerprints, notable.inspection_unix_ms, unix_ms);
         self.end_deferrals(notable.fingerprints, arrival_unix_ms);
+        if let Some(key_hash) = notable.deferred_key_hash {
+            self.record_event(Event::DeferredKeySaved { key_hash });
+        }
         self.update_refused_records(notable.refused_hashes.into_iter().map(|hash| (hash, None)).collect());
         self.add_saved_bets(notable.other_bets, receipt, context, unix_ms);
         for (index, record) in notable.records {
@@ -853,6 +868,7 @@ impl NotableRecords {
     pub fn is_empty(&self) -> bool {
         self.records.is_empty()
             && self.fingerprints.is_empty()
+            && self.deferred_key_hash.is_none()
             && self.held_fingerprints.is_empty()
             && self.other_bets.is_empty()
     }

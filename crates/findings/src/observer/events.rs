@@ -39,6 +39,10 @@ pub(super) enum Event {
         start_unix_ms: u64,
         unix_ms: u64,
     },
+    /// The wall clock has advanced by `step_ms` more than the monotonic one.
+    ClockStepped {
+        step_ms: i64,
+    },
     RequestSelected {
         fault_id: FaultId,
     },
@@ -87,6 +91,9 @@ pub(super) enum Event {
     },
     DeferralsEnded {
         fingerprints: Vec<u64>,
+    },
+    DeferredKeySaved {
+        key_hash: u64,
     },
     RefusedRecordsChanged {
         entries: Vec<(u64, Option<RefusedRecord>)>,
@@ -219,6 +226,7 @@ impl NodeObserver {
             Event::Resumed { start_unix_ms, unix_ms } => {
                 self.readers.lock().extend_pauses(start_unix_ms, unix_ms)
             }
+            Event::ClockStepped { step_ms } => self.readers.lock().clock_steps.add_step(step_ms),
             Event::RequestSelected { fault_id } => {
                 *self.queue.lock().selection_counts.entry(fault_id).or_default() += 1
             }
@@ -245,6 +253,7 @@ impl NodeObserver {
                 *first_unix_ms = unix_ms.min(*first_unix_ms);
             }
             Event::DeferralsEnded { fingerprints } => self.draws.lock().end_deferrals(&fingerprints),
+            Event::DeferredKeySaved { key_hash } => self.draws.lock().end_key_deferral(key_hash),
             Event::WriteStarted(
                 request_hash,
                 (unix_ms, height),

@@ -462,16 +462,33 @@ fn timely_bet_among_over_256_unseen_draws_is_checked() {
 }
 
 #[test]
-#[should_panic(expected = "the late bet passed with delay_ms=5000")]
+#[should_panic(expected = "the late bet has no finding with delay_ms=5000")]
 fn bet_after_many_unseen_draws_is_judged_within_few_inquiries() {
     for delay_ms in [100_000, 5_000] {
         let mut network = save_bet_among_unseen_draws(299, true);
         network.advance_time(delay_ms);
         assert_eq!(
-            network.exit_app(),
+            summarize_list(network.list_findings(None, true).0),
             [(BetAfterDraw, vec![598, 600])],
-            "the late bet passed with delay_ms={delay_ms}"
+            "the late bet has no finding with delay_ms={delay_ms}"
         );
+    }
+}
+
+#[test]
+fn bet_is_unchecked_until_its_last_unseen_draw_is_probed() {
+    for is_late in [false, true] {
+        let mut network = save_bet_among_unseen_draws(299, is_late);
+        let decided_list = (0..100).find_map(|_| {
+            let (list, has_undecided) = network.list_findings(None, true);
+            assert!(
+                has_undecided || list.unchecked_request_count == 0,
+                "a final list must wait for the probes"
+            );
+            (list.unchecked_request_count == 0).then_some(list)
+        });
+        let expected = Vec::from_iter(is_late.then(|| (BetAfterDraw, vec![598, 600])));
+        assert_eq!(decided_list.map(summarize_list), Some(expected), "is_late={is_late}");
     }
 }
 
@@ -482,6 +499,76 @@ fn create_bets(key: &str, values: Range<u64>) -> Vec<serde_json::Value> {
 fn defer_records(network: &Network, gateway: Peer, idempotency_key: &str, records: &[serde_json::Value]) {
     let records = Vec::from_iter(records.iter().map(parse_record));
     network.get_observer(gateway).observe_deferral(Some(idempotency_key), &records, network.unix_ms);
+}
+
+/// Makes the calls of a gateway at which `refuse_write` selects an attempt.
+fn refuse_record(network: &Network, gateway: Peer, idempotency_key: &str, record: &serde_json::Value) {
+    let (observer, unix_ms, records) =
+        (network.get_observer(gateway), network.unix_ms, [parse_record(record)]);
+    let texts = [(records[0].as_bytes(), false)];
+    let notable = observer.inspect_records(texts, hash_key(idempotency_key), true, network, unix_ms);
+    observer.observe_deferral(Some(idempotency_key), &records, unix_ms);
+    observer.observe_refused_records(&notable, true, unix_ms);
+    observer.observe_refusal(
+        RefusedRequest::Write { idempotency_key: Some(idempotency_key), body: b"body" },
+        Refusal {
+            retry_after_s: 1,
+            fault_id: Some(FAULT_ID),
+            connection_id: 0,
+            arrival_unix_ms: unix_ms,
+            unix_ms,
+        },
+    );
+}
+
+/// `GATEWAY` saves `record` after its refusals. `OTHER_GATEWAY` then gets a late bet with the same idempotency key.
+fn judge_reused_key(refusing_gateways: &[Peer], record: &serde_json::Value) -> Summary {
+    let mut network = create_network();
+    refusing_gateways.iter().for_each(|gateway| refuse_record(&network, *gateway, "1", record));
+    let height = network.save_records("1", std::slice::from_ref(record)).height;
+    let observer = network.get_observer(OTHER_GATEWAY);
+    observer.observe_foreign_requests(&network.locate_block(height), &network, network.unix_ms);
+    let receipt = network.save_record(create_draw("a", 2));
+    observe_draw(&network, &receipt);
+    network.unix_ms = 100;
+    let notable = inspect_record(&network, &create_bet("t", 1), "1");
+    commit_bet(&mut network, notable);
+    network.exit_app()
+}
+
+#[test]
+fn key_of_a_refused_write_explains_no_bet_once_its_gateway_has_saved_it() {
+    for record in [create_bet("other", 1), serde_json::json!({"kind": "note", "data": 1})] {
+        for refusal_count in [1, 3] {
+            let findings = judge_reused_key(&vec![GATEWAY; refusal_count], &record);
+            assert_eq!(findings, build_summary(true, 1), "record={record}, refusal_count={refusal_count}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the late bet passed")]
+fn key_of_a_refused_write_explains_no_bet_once_another_gateway_has_saved_it() {
+    let findings = judge_reused_key(&[OTHER_GATEWAY], &create_bet("other", 1));
+    assert_eq!(findings, build_summary(true, 1), "the late bet passed");
+}
+
+/// `GATEWAY` refuses the bet before the draw, and `OTHER_GATEWAY` after it. The probe follows the save on `GATEWAY`.
+#[test]
+fn saved_bet_keeps_the_arrival_of_its_first_refusal() {
+    for first_data in [1, 2] {
+        let (mut network, bet) = (create_network(), create_bet("t", 1));
+        refuse_record(&network, GATEWAY, "bet", &create_bet("t", first_data));
+        let receipt = network.save_record(create_draw("a", 2));
+        network.get_observer(GATEWAY).observe_commit(receipt.height, network.unix_ms);
+        observe_draw(&network, &receipt);
+        network.advance_time(1_000);
+        refuse_record(&network, OTHER_GATEWAY, "bet", &bet);
+        let height = network.save_records("bet", &[bet]).height;
+        let observer = network.get_observer(OTHER_GATEWAY);
+        observer.observe_foreign_requests(&network.locate_block(height), &network, network.unix_ms);
+        assert_eq!(network.finish_app(), [], "first_data={first_data}");
+    }
 }
 
 #[test]
