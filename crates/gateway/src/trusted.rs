@@ -109,16 +109,23 @@ pub(crate) async fn intercept_read(
         return next.run(request).await;
     }
     let response = answer_read(&validator, path.to_owned(), request, next).await;
-    validator.budget.charge_forwarded_response(response).into_response()
+    response.and_then(|response| validator.budget.charge_forwarded_response(response)).into_response()
 }
 
-async fn answer_read(validator: &TrustedValidator, path: String, request: Request, next: Next) -> Response {
+async fn answer_read(
+    validator: &TrustedValidator,
+    path: String,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
     let headers = request.headers().clone();
     let has_cursor = CURSOR_PATHS.contains(&request.uri().path()) && is_app_request(&headers);
-    let mut response = validator.forward_read(&path, &headers).await.into_response();
+    let mut response = validator.forward_read(&path, &headers).await?;
     if !has_cursor || !response.status().is_success() {
-        return response;
+        return Ok(response);
     }
+    // Otherwise a response that will be refused would keep its buffers while it waits for a page of up to 2 MiB.
+    validator.budget.check_capacity()?;
     // The findings need the positions that the app has read, so the gateway's own answer stands in for the validator's.
     let cursor = next.run(request).await.extensions_mut().remove::<ReadCursor>();
     let position = match &cursor {
@@ -128,10 +135,10 @@ async fn answer_read(validator: &TrustedValidator, path: String, request: Reques
     if let Some(cursor) = cursor {
         response.extensions_mut().insert(cursor);
     }
-    match response.headers().get(header::CONTENT_TYPE).is_some_and(|value| value == "text/event-stream") {
+    Ok(match response.headers().get(header::CONTENT_TYPE).is_some_and(|value| value == "text/event-stream") {
         true => response.map(|body| align_events(body, position)),
         false => response,
-    }
+    })
 }
 
 /// Sets `position` to the one after the last of `events`, if there is one.

@@ -16,7 +16,8 @@ const MIN_PAGE_BYTES: usize = 16 << 10;
 const MAX_PAGE_BYTES: usize = 2 << 20;
 /// A page takes at most this fraction of what is free in the first half of the budget.
 const PAGE_SHARE_DIVISOR: usize = 4;
-/// A forwarded response has a chunk in each of the buffers between the two sockets.
+/// A forwarded response has a chunk in each of the buffers between the two sockets. A body that is shorter than
+/// those takes up to this multiple of its length, because hyper doubles its read buffer after each full read.
 const FORWARDING_BUFFER_COUNT: usize = 3;
 /// Above the limit of hyper's read buffer.
 const MAX_FORWARDED_CHUNK_BYTES: usize = 512 << 10;
@@ -84,6 +85,16 @@ impl ResponseBudget {
         Ok(Arc::new(reservation))
     }
 
+    /// Reserves the buffers that forward chunks of up to `chunk_bytes`.
+    fn reserve_buffers(&self, chunk_bytes: usize) -> Result<Arc<Reservation>, Problem> {
+        self.reserve_bytes(FORWARDING_BUFFER_COUNT * chunk_bytes)
+    }
+
+    /// Fails while the budget is used up.
+    pub fn check_capacity(&self) -> Result<(), Problem> {
+        self.reserve_bytes(0).map(drop)
+    }
+
     pub fn charge_body(&self, bytes: Vec<u8>) -> Result<Bytes, Problem> {
         let _reservation = self.reserve_bytes(bytes.len())?;
         Ok(Bytes::from_owner(ChargedBody { bytes: bytes.into_boxed_slice().into(), _reservation }))
@@ -94,8 +105,8 @@ impl ResponseBudget {
     pub fn charge_forwarded_response(&self, mut response: Response) -> Result<Response, Problem> {
         let length = response.headers().get(header::CONTENT_LENGTH);
         let length = length.and_then(|value| value.to_str().ok()?.parse::<usize>().ok());
-        let max_bytes = FORWARDING_BUFFER_COUNT * MAX_FORWARDED_CHUNK_BYTES;
-        let reservation = length.map(|length| self.reserve_bytes(length.min(max_bytes))).transpose()?;
+        let chunk_bytes = length.map(|length| length.min(MAX_FORWARDED_CHUNK_BYTES));
+        let reservation = chunk_bytes.map(|chunk_bytes| self.reserve_buffers(chunk_bytes)).transpose()?;
         if length.is_none() {
             response.extensions_mut().insert(StreamBudget(self.clone()));
         } else {
@@ -106,7 +117,7 @@ impl ResponseBudget {
             let bytes = chunk?;
             let _reservation = match &reservation {
                 Some(reservation) => reservation.clone(),
-                None => budget.reserve_bytes(FORWARDING_BUFFER_COUNT * bytes.len())?,
+                None => budget.reserve_buffers(bytes.len())?,
             };
             Ok::<_, axum::BoxError>(Bytes::from_owner(ChargedBody { bytes, _reservation }))
         };
@@ -129,6 +140,22 @@ mod tests {
         assert!(pages.iter().map(Bytes::len).sum::<usize>() < (32 << 20) + MIN_PAGE_BYTES);
         drop(pages);
         assert_eq!(charge_page().unwrap().len(), MAX_PAGE_BYTES);
+    }
+
+    #[test]
+    fn forwarded_pages_count_with_all_of_their_buffers() {
+        for (length, expected_count) in [(64 << 10, 1_024), (512 << 10, 128), (2 << 20, 128)] {
+            let budget = ResponseBudget::new(192 << 20);
+            let charge_page = || {
+                let response = Response::builder().header(header::CONTENT_LENGTH, length).body(Body::empty());
+                budget.charge_forwarded_response(response.unwrap()).ok()
+            };
+            let mut pages: Vec<_> = std::iter::from_fn(charge_page).collect();
+            assert_eq!(pages.len(), expected_count, "length {length}");
+            assert_eq!(budget.check_capacity().unwrap_err().status, 503);
+            pages.pop();
+            assert!(budget.check_capacity().is_ok());
+        }
     }
 
     #[tokio::test]
