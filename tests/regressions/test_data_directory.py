@@ -487,3 +487,20 @@ def test_export_to_descriptor_changes_network_file(network):
     result = run_process("sh", "-c", '"$@" 3>>"$0"', path, *network.build_command("export", "/dev/fd/3"))
     assert path.read_bytes() == expected_content
     assert "belongs to a network's data" in result.stderr
+
+
+@pytest.mark.parametrize("name", ["genesis.json", "validators/0/chain.log", "logs/validator-0.log"])
+def test_export_appends_to_network_file(network, tmp_path, name):
+    def run_export(target, descriptor, path):
+        return run_process("sh", "-c", f'"$@" {descriptor}>>"$0"', path, *network.build_command("export", target))
+
+    network.stop_nodes()
+    expected_content = (network_path := network.directory / name).read_bytes()
+    (link_path := tmp_path / "link").hardlink_to(network_path)
+    for target, descriptor in [("-", 1), ("/dev/stdout", 1), ("/dev/fd/3", 3)]:
+        for path in [network_path, link_path]:
+            result = run_export(target, descriptor, path)
+            assert network_path.read_bytes() == expected_content
+            assert result.returncode == 2
+            assert "belongs to a network's data" in result.stderr
+        assert run_export(target, descriptor, network.directory / "export.jsonl").returncode == 0

@@ -205,7 +205,7 @@ impl DataDir {
         Ok(())
     }
 
-    fn get_log_dir(&self) -> PathBuf {
+    pub fn get_log_dir(&self) -> PathBuf {
         self.0.join("logs")
     }
 
