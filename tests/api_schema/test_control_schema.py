@@ -41,8 +41,9 @@ def test_each_operation_answers_as_documented(tmp_path: Path) -> None:
         document = read_json(f"{descriptor['control_url']}/openapi.json")
         validate(document)
         assert not any(keyword in json.dumps(document) for keyword in ["oneOf", "anyOf", '"uint'])
-        parameters = document["paths"]["/v1/faults"]["delete"]["parameters"]
-        assert [parameter["name"] for parameter in parameters] == ["repeated", "request_id"]
+        for path, path_names in [("/v1/faults", []), ("/v1/faults/{id}", ["id"])]:
+            parameters = document["paths"][path]["delete"]["parameters"]
+            assert [parameter["name"] for parameter in parameters] == [*path_names, "repeated", "request_id"]
         operations = [
             (method, path, item[method])
             for method in METHOD_ORDER

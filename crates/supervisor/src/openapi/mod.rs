@@ -105,7 +105,7 @@ impl DocumentBuilder {
         let description =
             "Another side of a partition of machines has made this end, so it does not count as a change.";
         let repeated = json!({"name": "repeated", "in": "query", "description": description, "schema": {"type": "boolean"}});
-        let request_id = json!({
+        let mut request_id = json!({
             "name": "request_id",
             "in": "query",
             "description": "The machines of one side count the heals with the same value once.",
@@ -117,13 +117,14 @@ impl DocumentBuilder {
             "heal_network",
             "Ends all faults and cancels scheduled ones",
         )["parameters"] = json!([repeated, request_id]);
+        request_id["description"] = json!("Accepted as in a heal. It has no effect on the end of one fault.");
         let id = json!({"name": "id", "in": "path", "required": true, "schema": {"type": "integer", "format": "int64"}});
         self.add_operation::<FaultReferenceBody>(
             "delete",
             "/v1/faults/{id}",
             "end_fault",
             "Ends one fault",
-        )["parameters"] = json!([id, repeated]);
+        )["parameters"] = json!([id, repeated, request_id]);
     }
 
     fn add_test_control_routes(&mut self) {
