@@ -433,22 +433,23 @@ def test_wipe_of_mount_point_fails_node(stack, network, role, fault_type):
 
 
 @contextlib.contextmanager
-def start_gateway_without_directory_space(stack, network):
+def start_gateway_without_directory_space(stack, network, free_inode_count=0):
     """A full ext4 refuses `mkdir`. A tmpfs does so only if it has no free inode."""
     fault_id = network.inject_fault("gateway_crash", disk="wipe")
     mount_point = mount_tmpfs(stack, network.directory / "gateways", "16m")
     stack.callback(network.stop_nodes)
-    run_tool("mount", "-o", "remount,nr_inodes=1", mount_point)
+    run_tool("mount", "-o", f"remount,nr_inodes={1 + free_inode_count}", mount_point)
     network.call_control(f"/v1/faults/{fault_id}", method="DELETE")
-    require_setup(wait_until(lambda: "No space left" in str(network.get_state()["pending"]), 30), "mkdir did not fail")
+    require_setup(wait_until(lambda: "No space left" in str(network.get_state()["pending"]), 30), "no ENOSPC")
     yield
     run_tool("mount", "-o", "remount,nr_inodes=1000", mount_point)
 
 
 @pytest.mark.needs("root")
-def test_gateway_without_directory_space_stays_failed(stack, network):
+@pytest.mark.parametrize("free_inode_count", [0, 1])
+def test_gateway_without_directory_space_stays_failed(stack, network, free_inode_count):
     receipt = network.save_records(key="bet-1")
-    with start_gateway_without_directory_space(stack, network):
+    with start_gateway_without_directory_space(stack, network, free_inode_count):
         time.sleep(2)
     assert wait_until(lambda: network.write_records(key="bet-1") == (200, receipt), 30), network.get_state()["pending"]
 
@@ -479,7 +480,6 @@ def test_emptied_gateway_with_full_disk_leaves_draw_pending(stack, start_network
 
 
 @pytest.mark.needs("root")
-@pytest.mark.open_bug("the draw is pending", is_intermittent=True)
 def test_full_disk_during_draw_leaves_draw_pending(stack, tmp_path, start_network):
     def get_readiness_status():
         return network.call_node("/readyz", index=2).status

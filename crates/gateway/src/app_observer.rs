@@ -452,7 +452,7 @@ pub(crate) async fn observe_foreign_draws(gateway: Arc<Gateway>, mut heights: mp
     let context = &*gateway.app_observer;
     while let Some(height) = heights.recv().await {
         // The draws that a gateway catches up on are not recent, unless they were saved while it was down.
-        if *gateway.chain_index.read_readiness() == Readiness::Ready
+        if gateway.chain_index.read_readiness().check_readable().is_ok()
             || gateway.app_observer.observed_height.is_some_and(|observed_height| observed_height < height)
         {
             observe_block(&gateway, height, &mut reserve_fetch).await;

@@ -55,8 +55,8 @@ use wildgate_node::{
 };
 use wildgate_payload::seal_batch;
 use wildgate_server::{
-    ChainIndex, ObservedNode, ReadLimits, Readiness, WaitingRequest, WriteRoute, build_read_router,
-    observe_app_reads, serve_with_writes,
+    ChainIndex, ObservedNode, ReadLimits, WaitingRequest, WriteRoute, build_read_router, observe_app_reads,
+    serve_with_writes,
 };
 use wildgate_storage::PageFile;
 use wildgate_types::{Block, Committee, Height, PageStore, Peer, ProducerId};
@@ -269,7 +269,7 @@ fn create_observer(
                     block.list_headers().any(|header| header.draw_count > 0 && header.producer != producer);
                 let is_skipped = (has_foreign_draw || recorder.observer.has_other_gateways())
                     && foreign_draws.try_send(block.get_height()).is_err();
-                if is_skipped && has_foreign_draw && *chain_index.read_readiness() == Readiness::Ready {
+                if is_skipped && has_foreign_draw && chain_index.read_readiness().check_readable().is_ok() {
                     recorder.observer.observe_skipped_draws();
                 }
             }

@@ -146,6 +146,8 @@ struct NodeTask {
     has_failed: bool,
     /// The last start could not create the node's directory, as on a full disk.
     is_directory_missing: bool,
+    /// The last failure was the `ENOSPC` of a process that had not been ready.
+    is_waiting_for_space: bool,
     /// The counters of this node's earlier processes.
     past_counters: BTreeMap<String, u64>,
 }
@@ -168,6 +170,7 @@ pub(crate) fn spawn_node(
         has_started: false,
         has_failed: false,
         is_directory_missing: false,
+        is_waiting_for_space: false,
         past_counters: BTreeMap::new(),
     };
     tokio::spawn(task.follow_directives(directives));
@@ -282,15 +285,21 @@ impl NodeTask {
         Ok(ignore_not_found(path.metadata())?.map_or(0, |metadata| metadata.ino()))
     }
 
+    /// A file system without a limit on inodes has an `f_files` of 0.
+    fn has_free_space(&self) -> bool {
+        rustix::fs::statvfs(&self.config.data_dir)
+            .is_ok_and(|usage| usage.f_bavail > 0 && (usage.f_files == 0 || usage.f_favail > 0))
+    }
+
     /// A process follows its directory when that is moved, and cannot tell.
     async fn check_directory(&mut self) -> Result<()> {
         // Only a gateway resumes after a full disk without `heal`.
-        if self.is_directory_missing
+        if (self.is_directory_missing || (self.is_waiting_for_space && self.has_free_space()))
             && matches!(self.config.identity, Peer::Producer(_))
             && self.environment.lock.check_held().is_ok()
             && self.create_directory().is_ok()
         {
-            (self.is_directory_missing, self.has_failed) = (false, false);
+            (self.is_directory_missing, self.is_waiting_for_space, self.has_failed) = (false, false, false);
         }
         let path = &self.config.data_dir;
         let is_moved = |process: &Process| match path.metadata() {
@@ -429,6 +438,9 @@ impl NodeTask {
         let heal_count = self.directive.heal_count;
         self.has_failed =
             self.process.as_ref().is_none_or(|process| process.survived_heal_count == heal_count);
+        self.is_waiting_for_space = self.process.is_some()
+            && !self.status.borrow().was_ready
+            && cause.contains(&rustix::io::Errno::NOSPC.to_string());
         self.kill_process().await;
         self.status.send_modify(|status| status.failure = Some(cause));
     }
