@@ -11,7 +11,9 @@ use serde_json::{Value, json};
 use wildgate_control::NodeState;
 
 use crate::beacon::submit_draw;
-use crate::harness::{TestNetwork, create_http_client, expect_success, get_json, wait_until};
+use crate::harness::{
+    TestNetwork, acquire_exclusive_permit, create_http_client, expect_success, get_json, wait_until,
+};
 use crate::writes::{build_bet_body, post_body};
 
 /// Retries through crashes, as an app would.
@@ -252,7 +254,8 @@ fn key_index_of_another_network_or_writer_gives_no_receipt_and_hides_none() {
 
 #[test]
 fn sixty_gateways_save_writes_and_submit_an_omitted_round_about_once() {
-    let network = TestNetwork::start_scenario("validators = 4\ngateways = 60\nbeacon_period = \"1s\"");
+    let scenario = "validators = 4\ngateways = 60\nbeacon_period = \"1s\"";
+    let network = TestNetwork::start_scenario_with_permit(scenario, acquire_exclusive_permit());
     // The rounds of the stall reach the chain only through the gateways.
     let stall = network.start_fault(json!({"type": "beacon_stall", "release_backlog": false}));
     let draw_path = submit_draw(&network);

@@ -19,20 +19,35 @@ static PERMIT_COUNT: Mutex<usize> = Mutex::new(0);
 static PERMIT_RELEASED: Condvar = Condvar::new();
 
 /// The right to run networks. A test holds at most one, or it could deadlock.
-pub struct NetworkPermit(());
+pub struct NetworkPermit {
+    network_count: usize,
+}
+
+fn get_max_network_count() -> usize {
+    std::thread::available_parallelism().unwrap().get().div_ceil(CORES_PER_NETWORK)
+}
 
 pub fn acquire_permit() -> NetworkPermit {
-    let limit = std::thread::available_parallelism().unwrap().get().div_ceil(CORES_PER_NETWORK);
+    acquire_weighted_permit(1)
+}
+
+/// Waits until no other test runs a network. For tests with enough processes to starve the others' validators.
+pub fn acquire_exclusive_permit() -> NetworkPermit {
+    acquire_weighted_permit(get_max_network_count())
+}
+
+fn acquire_weighted_permit(network_count: usize) -> NetworkPermit {
+    let limit = get_max_network_count();
     let mut count = PERMIT_COUNT.lock();
-    PERMIT_RELEASED.wait_while(&mut count, |count| *count >= limit);
-    *count += 1;
-    NetworkPermit(())
+    PERMIT_RELEASED.wait_while(&mut count, |count| *count + network_count > limit);
+    *count += network_count;
+    NetworkPermit { network_count }
 }
 
 impl Drop for NetworkPermit {
     fn drop(&mut self) {
-        *PERMIT_COUNT.lock() -= 1;
-        PERMIT_RELEASED.notify_one();
+        *PERMIT_COUNT.lock() -= self.network_count;
+        PERMIT_RELEASED.notify_all();
     }
 }
 
@@ -133,9 +148,14 @@ impl TestNetwork {
 
     /// Starts the scenario with the TOML text `scenario`.
     pub fn start_scenario(scenario: &str) -> Self {
-        let file = tempfile::NamedTempFile::new().unwrap();
+        Self::start_scenario_with_permit(scenario, acquire_permit())
+    }
+
+    pub fn start_scenario_with_permit(scenario: &str, permit: NetworkPermit) -> Self {
+        let (network, file) = (Self::with_permit(Some(permit)), tempfile::NamedTempFile::new().unwrap());
         std::fs::write(&file, scenario).unwrap();
-        Self::start(&["--scenario", file.path().to_str().unwrap()])
+        network.run_successfully(&["up", "--detach", "--scenario", file.path().to_str().unwrap()]);
+        network
     }
 
     pub fn get_data_dir(&self) -> &Path {

@@ -181,7 +181,7 @@ fn run_returns_the_exit_code_of_its_command() {
 
 #[test]
 fn twenty_networks_start_at_once_while_ports_churn() {
-    let _permit = acquire_permit();
+    let _permit = acquire_exclusive_permit();
     let is_done = std::sync::Arc::new(AtomicBool::new(false));
     let should_stop = is_done.clone();
     std::thread::spawn(move || {
