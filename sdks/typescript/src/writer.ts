@@ -67,6 +67,21 @@ function* splitBatches(records: Iterable<LogRecord>): Generator<string[]> {
   if (batch.length > 0) yield batch;
 }
 
+/** Encodes an array or a set before its first batch, so that the caller may mutate it while the call is pending. */
+function* encodeBatches(records: Iterable<LogRecord>): Generator<string[]> {
+  if (!(Array.isArray(records) || records instanceof Set)) {
+    yield* splitBatches(records);
+    return;
+  }
+  const batches: string[][] = [];
+  try {
+    for (const batch of splitBatches(records)) batches.push(batch);
+  } finally {
+    // An encoding error follows the complete batches, as with any other iterable.
+    yield* batches;
+  }
+}
+
 function selectIdempotencyKey(key: string = randomUUID()): string {
   // HTTP would remove the spaces, and UTF-8 the surrogate, so that two different keys would become one.
   if (/[^ -~\u0080-\u{10ffff}]|\p{Surrogate}|^ | $/u.test(key)) {
@@ -180,7 +195,7 @@ export class Writer {
     let savedCount = 0;
     let idempotencyKey = key;
     try {
-      for (const batch of splitBatches(records)) {
+      for (const batch of encodeBatches(records)) {
         receipts.push(
           await this.submitRequest(batch, { idempotencyKey, isKeyGenerated }, new Deadline(timeoutMs)),
         );

@@ -154,6 +154,32 @@ test("a draw saves its arguments as they were at the call", async (context) => {
   assert.equal(requests[1]?.body, JSON.stringify({ records: [expected] }));
 });
 
+test("submitInBatches saves an array or a set as it was at the call", async (context) => {
+  for (const isSet of [false, true]) {
+    const { client, requests } = await serveResponses(
+      context,
+      LARGE_BETS.map(() => RECEIPT),
+    );
+    const array = LARGE_BETS.map((bet) => ({ ...bet }));
+    const set = new Set(array);
+    const call = client.submitInBatches(isSet ? set : array);
+    for (const bet of array) bet.kind = "changed";
+    array.length = 0;
+    set.clear();
+    await call;
+    const isUnchanged = requests.map(
+      ({ body }, index) => body === JSON.stringify({ records: [LARGE_BETS[index]] }),
+    );
+    assert.deepEqual(isUnchanged, [true, true]);
+  }
+});
+
+test("an encoding error in an array follows the earlier requests", async (context) => {
+  const { client } = await serveResponses(context, [RECEIPT]);
+  const records = [...LARGE_BETS, { kind: "bet", data: NaN }];
+  await assert.rejects(client.submitInBatches(records), { name: "PartialWriteError", savedCount: 1 });
+});
+
 test("onRound gets each round before it is sent without allow_late", async (context) => {
   const { client, requests } = await serveResponses(context, [STATUS, ROUND_DUE, STATUS, RECEIPT]);
   const calls: string[] = [];

@@ -1,0 +1,9 @@
+# TypeScript's `submitInBatches` dropped the end of an array that changed during the call
+
+- **Found by:** the model tester `players`. 0.3.0 has the same loop.
+- **Symptom:** The caller emptied its array while the call was pending. The call succeeded with 42 of 60 records.
+- **Cause:** Only the first request was encoded before the first `await`.
+- **Fix:** An array or a `Set` is encoded at the call. Other iterables stay lazy, since they may exceed the memory. Python's call blocks, and Rust's borrows or owns its input.
+- **Rejected:** A shallow copy, which would still save later edits of the records.
+- **Cost:** The encoded array is in memory until the call ends.
+- **Tests:** "submitInBatches saves an array or a set as it was at the call" and "an encoding error in an array follows the earlier requests" in `http.test.ts`.
