@@ -185,6 +185,23 @@ def test_replaced_machine_supersedes_replacement(stack, tmp_path, named_cluster,
     assert cluster.retry_write(timeout_s=30).status == 200
 
 
+@pytest.mark.needs("root")
+def test_adoption_restarts_only_superseded_gateway(stack, tmp_path, named_cluster):
+    cluster, original, hosts_path = named_cluster, named_cluster.machines[0], tmp_path / "hosts"
+    original_hosts = hosts_path.read_text()
+    replace_first_machine(stack, tmp_path, cluster)
+    cluster.retry_write().require_body()
+    cluster.machines[0].kill_processes()
+    cluster.machines[0] = original
+    hosts_path.write_text(original_hosts)
+    require_setup(wait_until(lambda: "supersessions" in str(cluster.get_state()), 120), "the gateway sent no report")
+    cluster.adopt_gateway(original)
+    assert cluster.retry_write().status == 200, "the adoption had no effect"
+    gateway_pid = cluster.get_state()["gateways"][0]["pid"]
+    cluster.adopt_gateway(original)
+    assert is_running(gateway_pid), "the adoption restarted a gateway that was not superseded"
+
+
 def test_status_wait_exceeds_duration(stack, network):
     pids = [network.descriptor["supervisor_pid"]]
     stack.callback(send_signal, pids, signal.SIGCONT)

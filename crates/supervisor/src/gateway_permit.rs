@@ -31,6 +31,8 @@ pub(crate) struct GatewayPermit {
     /// The adoption after which a superseded process has been restarted.
     restarted_adoption: Option<Adoption>,
     is_superseded: bool,
+    /// Set from `request_restart_if_superseded` until the next `update_permit`.
+    is_restart_requested: bool,
     /// A majority has answered since the supersession, so this machine knows whether it was replaced.
     is_successor_checked: bool,
     /// The plan's `heal_count` up to which no heal restarts the running process.
@@ -55,8 +57,9 @@ impl GatewayPermit {
         self.is_superseded |= is_new_supersession;
         let is_new_adoption =
             is_new_supersession && std::mem::replace(&mut self.restarted_adoption, adoption) != adoption;
-        let needs_restart =
-            is_new_adoption || (self.is_successor_checked && self.start_heal_count != heal_count);
+        let needs_restart = std::mem::take(&mut self.is_restart_requested)
+            || is_new_adoption
+            || (self.is_successor_checked && self.start_heal_count != heal_count);
         let can_run = should_run && status.process != ProcessState::Failed;
         self.is_needed = can_run && !status.was_ready && status.confirmed.is_none();
         self.is_granted &= can_run && !needs_restart;
@@ -65,6 +68,12 @@ impl GatewayPermit {
             self.is_successor_checked = false;
         }
         self.is_granted
+    }
+
+    /// For an adoption by this machine. The plan's `Adoption` cannot cause the restart, because it names a replaced
+    /// machine and its replacement alike.
+    pub fn request_restart_if_superseded(&mut self) {
+        self.is_restart_requested = self.is_superseded;
     }
 
     pub fn is_requested(&self) -> bool {

@@ -524,7 +524,11 @@ impl Supervisor {
             self.add_node(identity, key_file.keys, listeners);
         }
         {
-            let adoptions = &mut self.state.lock().plan.lasting.gateway_adoptions;
+            let state = &mut *self.state.lock();
+            if let Some(permit) = state.nodes.get_mut(&identity).and_then(|node| node.permit.as_mut()) {
+                permit.request_restart_if_superseded();
+            }
+            let adoptions = &mut state.plan.lasting.gateway_adoptions;
             let sequence = adoptions.get(&index).map_or(0, |adoption| adoption.sequence + 1);
             adoptions.insert(index, Adoption { sequence, machine: settings.machine });
         }
