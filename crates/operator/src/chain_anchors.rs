@@ -57,7 +57,7 @@ impl ChainAnchors {
         }
     }
 
-    /// Whether `readings` show that `client` has verified a commit since its first reply. An abandoned chain has none.
+    /// Whether `readings` show that `client` has verified a commit since its first reply. A client of an abandoned chain sends no reply.
     pub fn has_client_advanced(&self, client: ProducerId, readings: &[SignedReading]) -> bool {
         let Some(&(process_nonce, first_height)) = self.first_client_heights.get(&client) else {
             return false;

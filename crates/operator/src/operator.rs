@@ -284,7 +284,7 @@ impl Operator {
                     self.saved_height = self.saved_height.max(height);
                     self.anchors.insert_anchor(anchor);
                     self.confirm_restored_heights(height, anchor);
-                } else {
+                } else if self.reading_wait.is_last_request(peer, request_id) {
                     self.anchors.record_client_height(writer, anchor.process_nonce, height);
                 }
                 if self.reading_wait.record_reply(peer, request_id) && self.faults.stall.is_none() {

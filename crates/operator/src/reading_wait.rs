@@ -4,7 +4,7 @@
 //! drops partial signatures, as a network may, so it cannot exempt a draw on a known value. A writer without uncovered draws
 //! sends no reading, so the operator requests each writer's height. The timeouts apply only while a reply is missing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use wildgate_types::{Message, Peer, ProducerId};
 
@@ -30,6 +30,9 @@ pub(crate) struct ReadingWait {
     connected_writers: BTreeSet<Peer>,
     /// The recipients of the next `take_requests`.
     request_recipients: BTreeSet<Peer>,
+    /// The `request_id` outside a wait. It differs from every `start_ms`, and between processes.
+    idle_request_id: u64,
+    last_request_ids: BTreeMap<Peer, u64>,
     /// False until the first writer of a new network connects, since no draw precedes that.
     may_have_draws: bool,
     active: Option<ActiveWait>,
@@ -42,6 +45,8 @@ impl ReadingWait {
             last_input_ms: unix_ms,
             connected_writers: BTreeSet::new(),
             request_recipients: BTreeSet::new(),
+            idle_request_id: u64::MAX - unix_ms,
+            last_request_ids: BTreeMap::new(),
             may_have_draws: false,
             active: None,
         }
@@ -59,9 +64,15 @@ impl ReadingWait {
 
     /// `request_id` is the wait's `start_ms`, so a reply that was queued before a pause does not end the wait after it.
     pub fn take_requests(&mut self) -> impl Iterator<Item = (Peer, Message)> {
-        let request_id = self.active.as_ref().map_or(0, |wait| wait.start_ms);
+        let request_id = self.active.as_ref().map_or(self.idle_request_id, |wait| wait.start_ms);
         let recipients = std::mem::take(&mut self.request_recipients);
+        self.last_request_ids.extend(recipients.iter().map(|&writer| (writer, request_id)));
         recipients.into_iter().map(move |writer| (writer, Message::HeightRequest { request_id }))
+    }
+
+    /// False for the reply to a request of this operator's earlier process.
+    pub fn is_last_request(&self, writer: Peer, request_id: u64) -> bool {
+        self.last_request_ids.get(&writer) == Some(&request_id)
     }
 
     /// Returns whether the reply ends the wait. The gateways' heights cover the draws of a disconnected embedded client.

@@ -16,6 +16,7 @@ mod deferral;
 mod delivery;
 mod entries;
 mod forcing;
+mod height_replies;
 mod model;
 mod monitor;
 mod pacer;

@@ -19,6 +19,7 @@ use crate::batcher::{Batcher, SealConditions};
 use crate::deferral::ReportDeferral;
 use crate::delivery::Delivery;
 use crate::forcing::{assign_outcomes, list_missing_claims};
+use crate::height_replies::DeferredHeightReplies;
 use crate::monitor::LeaderMonitor;
 use crate::poller::{INITIAL_POLL_WIDTH, ProgressPoller};
 use crate::queue::QueueAccess;
@@ -91,6 +92,8 @@ pub struct Producer<Reply> {
     return_detector: ClockReturnDetector,
     /// The `request_id` of each operator's last unanswered `HeightRequest`.
     height_requests: BTreeMap<OperatorIndex, u64>,
+    /// `None` in a gateway, which stops with its network.
+    deferred_replies: Option<DeferredHeightReplies>,
     last_commit_time: Duration,
     counters: ClientCounters,
     output: ProducerOutput<Reply>,
@@ -112,6 +115,7 @@ impl<Reply> Producer<Reply> {
             beacon: BeaconDuties::new(committee.clone(), producer, nonce, covering_clocks),
             return_detector: ClockReturnDetector::default(),
             height_requests: BTreeMap::new(),
+            deferred_replies: None,
             committee,
             producer,
             light_client,
@@ -121,6 +125,11 @@ impl<Reply> Producer<Reply> {
         };
         state.follow_leader(now);
         state
+    }
+
+    /// For a writer that can outlive a restore. It answers a `HeightRequest` only after the commit of its next batch.
+    pub fn defer_height_replies(&mut self) {
+        self.deferred_replies.get_or_insert_default();
     }
 
     /// Takes the batches that are due from `queue`, and returns all effects since the last call.
@@ -178,7 +187,11 @@ impl<Reply> Producer<Reply> {
         while let Some((operator, request_id)) = self.height_requests.pop_first() {
             let anchor = ReadingAnchor { block_hash: chain.get_hash(), process_nonce };
             let message = Message::HeightReply { request_id, height: chain.get_height(), anchor };
-            self.output.messages.push(Envelope { recipients: vec![Peer::Operator(operator)], message });
+            let reply = Envelope { recipients: vec![Peer::Operator(operator)], message };
+            match &mut self.deferred_replies {
+                Some(deferred) => deferred.insert_reply(operator, reply, self.stream.get_next_sequence()),
+                None => self.output.messages.push(reply),
+            }
         }
     }
 

@@ -92,6 +92,10 @@ impl<Attachment> BatchStream<Attachment> {
         self.phase
     }
 
+    pub fn get_next_sequence(&self) -> u64 {
+        self.next_number.sequence
+    }
+
     pub fn list_in_flight(&self) -> impl Iterator<Item = &InFlightBatch<Attachment>> {
         self.in_flight.iter()
     }

@@ -399,18 +399,38 @@ fn the_reading_of_an_embedded_client_exempts_draws_only_above_its_first_height()
     }
 }
 
-/// A known issue in README.md. The restored chain ends at height 5. A client that was paused across the restore
-/// replies with height 216 of the abandoned chain, and then verifies its buffered commits up to height 230.
+/// The restored chain ends at height 5. A client that was paused across the restore verifies its buffered commits up
+/// to height 230. They release its replies to the operators' earlier processes.
 #[test]
-#[should_panic(expected = "the abandoned chain exempts draws")]
 fn buffered_commits_of_an_abandoned_chain_exempt_no_draw() {
-    let mut cluster = resume_with_drift(1);
+    let mut cluster = Cluster::new();
     connect_writer(&mut cluster, SECOND_WRITER);
+    let earlier_requests = std::mem::take(&mut cluster.height_requests);
+    assert_eq!(earlier_requests.iter().filter(|(_, peer, _)| *peer == SECOND_WRITER).count(), 3);
+    resume_operators(&mut cluster);
+    cluster.operators.iter_mut().for_each(|operator| operator.set_gateway_count(1));
+    connect_writer(&mut cluster, PRODUCER);
+    answer_height_requests(&mut cluster, PRODUCER, 5);
+    connect_writer(&mut cluster, SECOND_WRITER);
+    cluster.height_requests = earlier_requests;
     answer_height_requests(&mut cluster, SECOND_WRITER, 216);
     let list = build_list(230);
     cluster.operators.iter_mut().for_each(|operator| _ = operator.record_readings(ProducerId(1), &list));
-    answer_height_requests(&mut cluster, PRODUCER, 5);
+    cluster.set_faults(&[0, 1], &build_drift(-3_600_000, 0.0));
     assert_eq!(get_drift_height(&cluster).unwrap(), 5, "the abandoned chain exempts draws");
+}
+
+/// A known issue in README.md. The client saved a draw at height 7 before the restart, and no gateway runs.
+#[test]
+#[should_panic(expected = "the drift flags the client's draw")]
+fn a_drift_without_a_gateway_exempts_a_draw_from_before_the_restart() {
+    let mut cluster = resume_with_drift(1);
+    cluster.operators.iter_mut().for_each(|operator| operator.handle_disconnection(PRODUCER));
+    connect_writer(&mut cluster, SECOND_WRITER);
+    let list = build_list(7);
+    cluster.operators.iter_mut().for_each(|operator| _ = operator.record_readings(ProducerId(1), &list));
+    cluster.run_for(7_000);
+    assert_eq!(get_drift_height(&cluster).unwrap(), 7, "the drift flags the client's draw");
 }
 
 #[test]

@@ -348,6 +348,35 @@ fn a_height_request_is_answered_once_the_fence_is_committed() {
 }
 
 #[test]
+fn a_deferred_height_reply_needs_the_commit_of_a_batch_that_follows_the_last_request() {
+    let list_replies = |output: &ProducerOutput<()>| {
+        Vec::from_iter(output.messages.iter().filter_map(|envelope| match envelope.message {
+            Message::HeightReply { request_id, height, .. } => Some((request_id, height)),
+            _ => None,
+        }))
+    };
+    let mut fixture = Fixture::start_active();
+    fixture.producer.defer_height_replies();
+    let operator = Peer::Operator(OperatorIndex(1));
+    fixture.producer.handle_message(fixture.now, operator, Message::HeightRequest { request_id: 8 });
+    assert_eq!(list_replies(&fixture.poll_output()), []);
+    let earlier_batch = fixture.send_requests(&[1]);
+    fixture.producer.handle_message(fixture.now, operator, Message::HeightRequest { request_id: 9 });
+    assert_eq!(list_replies(&fixture.poll_output()), []);
+    // A client that was paused across a restore can have buffered these commits of the abandoned chain.
+    assert_eq!(list_replies(&fixture.commit_batches(Vec::new())), []);
+    assert_eq!(list_replies(&fixture.commit_batches(vec![earlier_batch])), []);
+
+    fixture.queue_draw(2);
+    let batches = fixture.send_due_batches(INTERVAL, 1);
+    let mut output = fixture.commit_batches(batches);
+    // The reply precedes the draw's reading and has a lower height, so the operator exempts that draw.
+    let is_reading = |envelope: &Envelope| matches!(envelope.message, Message::Readings(_));
+    output.messages.truncate(output.messages.iter().position(is_reading).unwrap());
+    assert_eq!(list_replies(&output), [(9, Height(1))]);
+}
+
+#[test]
 fn a_draw_is_covered_once_the_operators_reply_and_its_lag_blocks_get_a_deadline() {
     let mut fixture = Fixture::start_active();
     fixture.queue_draw(2);
