@@ -6,5 +6,7 @@
 - **Failed attempt:** A supervisor to which a majority had reported no successor, and later one, granted no permit until the next heal. Both cases passed. But the record of a successor is permanent,
   and [the earlier directory may be the one to keep](replaced-machine-supersedes-replacement.md). After a mistaken copy was removed, the model tester `permits` saw `heal` fail, and a timed `gateway_crash` never end despite two heals.
   A reboot of either side still took the writes back. The change was undone.
-- **Related:** `adopt-gateway` on the machine whose gateway a removed copy has superseded exits with 0, and writes stay at 503, as that tester showed. It has no test, and no fix was tried.
+- **Related, fixed:** `adopt-gateway` on the machine whose gateway a removed copy had superseded exited with 0, and writes stayed at 503, as that tester showed.
+  Only a supersession that followed an adoption restarted the process. The command now restarts a superseded process, only on its own machine, since the plan names a replaced machine and its replacement alike.
+  `test_adoption_restarts_only_superseded_gateway` shows it.
 - **Tests:** `test_replaced_adopter_takes_writes_back` and `test_replaced_machine_starts_crashed_gateway` are expected to fail.

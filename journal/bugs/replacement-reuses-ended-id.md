@@ -13,4 +13,7 @@
 **Open:** The id is still reused. An end of a fault that was not in force on its side, as after its expiry, has no start time, because it must apply to a fault of another side. It still ends the
 replacement's fault. Skipping ids after a replacement was rejected, since nothing bounds how many a minority has issued.
 
+**Failed attempt:** Recording an end, with its start time, at each expiry. The replacement's fault then survived the merge in a unit test. But expiries evicted the ends of commands:
+after 2,000 of them, a fault that a command had ended in the minority returned. A separate list of expiries would change the machines' messages.
+
 **Tests:** `test_replacement_reuses_ended_id`, `end_in_a_minority_does_not_apply_to_a_replacements_fault_with_the_same_id`.

@@ -14,5 +14,7 @@
 
 **Open:** A local target that continues 10 to 30 s after the command still uses up the duration; after that, the command fails. A longer timeout only moves this window.
 Counting the duration from the last acknowledgement would lengthen the fault on the other targets, and has not been tried.
+Refusing the fault if such a process is still stopped after 10 s was tried. It also refused `pause --validators leader --duration 60s` while another validator was stopped,
+which works without it, because the targets are selected after the wait.
 
 **Test:** `test_stopped_local_process_expires_timed_fault`.
