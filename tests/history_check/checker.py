@@ -37,6 +37,8 @@ def check_history(events: list[Any], log: FinalLog) -> Any:
             check_fault_interval(event, saved_requests)
             if event["request_count"] is not None:
                 check_request_fault(event, saved_requests, reads, log)
+        elif event["type"] == "timeout":
+            require(False, "live", event["detail"])
         elif event["type"] == "completion":
             require(event["is_resolved"], "live", "writes are unresolved after the last fault")
             require(event["is_read"], "live", event["detail"])

@@ -2,6 +2,7 @@
 
 import random
 import time
+from collections.abc import Callable
 from typing import Any
 
 from history import HistoryWriter
@@ -61,6 +62,7 @@ class FaultInjector:
     def __init__(self, network: Network, history: HistoryWriter, writers: Writers, seed: int, duration_s: float):
         self.network, self.history, self.writers, self.duration_s = network, history, writers, duration_s
         self.random = random.Random(seed)
+        self.has_timed_out = False
         self.hostile_indexes = network.list_validators(is_hostile=True)
         self.honest_indexes = network.list_validators(is_hostile=False)
         self.fault_limit = (len(self.hostile_indexes) + len(self.honest_indexes) - 1) // 3
@@ -74,8 +76,11 @@ class FaultInjector:
         self.target_indexes = self.random.sample(self.honest_indexes, target_count)
 
     def run_schedule(self, *, can_kill_network: bool) -> None:
+        """Returns after the first timeout, which fails the check: each further fault could wait as long."""
         for request_fault in LONE_REQUEST_FAULTS:
             self.apply_request_fault(request_fault)
+            if self.has_timed_out:
+                return
         targets = {"validators": self.target_indexes}
         faults: list[Any] = [
             *({"type": "crash", "disk": disk} | targets for disk in ("keep", "wipe", "rollback")),
@@ -97,10 +102,16 @@ class FaultInjector:
             else:
                 others = [options[index % len(options)] for options in (BEACON_FAULTS, MIXED_REQUEST_FAULTS)]
                 self.apply_faults([fault, *others, *self.create_hostile_faults()])
-            start = time.monotonic()
-            self.record_faults([], start, expects_progress=True)
-            if self.writers.newest_saved_time < start:
-                return  # The network has stalled, and each further fault would wait out its timeout.
+            if not self.has_timed_out:
+                self.record_faults([], time.monotonic(), expects_progress=True)
+            if self.has_timed_out:
+                return
+
+    def wait_for_step(self, step: str, is_done: Callable[[], object]) -> None:
+        self.network.log_step(f"waiting for {step}")
+        if not self.has_timed_out and not wait_until(is_done, PROGRESS_TIMEOUT_S):
+            self.has_timed_out = True
+            self.history.append_event("timeout", detail=f"the recorder waited {PROGRESS_TIMEOUT_S} s for {step}")
 
     def create_hostile_faults(self) -> list[Any]:
         behaviors = self.random.sample(BEHAVIORS, 2)
@@ -110,7 +121,7 @@ class FaultInjector:
 
     def apply_request_fault(self, fault: Any) -> None:
         fault_id, start = self.network.start_fault(fault), time.monotonic()
-        wait_until(lambda: self.network.get_request_count(fault_id), PROGRESS_TIMEOUT_S)
+        self.wait_for_step(f"a request that fault {fault} selects", lambda: self.network.get_request_count(fault_id))
         time.sleep(max(self.duration_s, MIN_WITHHOLDING_DURATION_S * (fault["type"] == "withhold_round")))
         self.record_faults(
             [fault], start, expects_progress=True, request_count=self.network.get_request_count(fault_id)
@@ -138,7 +149,7 @@ class FaultInjector:
     ) -> None:
         """Records an interval throughout which `faults` were in force."""
         if expects_progress:
-            wait_until(lambda: self.writers.newest_saved_time > start, PROGRESS_TIMEOUT_S)
+            self.wait_for_step(f"a new receipt under faults {faults}", lambda: self.writers.newest_saved_time > start)
         self.history.append_event(
             "faults",
             faults=faults,

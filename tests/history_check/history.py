@@ -5,7 +5,6 @@ Record texts are stored as digests, so that the history stays small at full load
 
 import hashlib
 import json
-import threading
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
@@ -20,14 +19,19 @@ def digest_texts(texts: Iterable[bytes]) -> str:
 
 
 class HistoryWriter:
+    """Appends each event with one `write` system call, which the kernel serializes.
+
+    A Python lock would form a convoy: each of hundreds of threads would hold it while it waits for the GIL.
+    """
+
     def __init__(self, path: Path) -> None:
-        self.file = path.open("x", encoding="utf-8")
-        self.lock = threading.Lock()
+        path.touch(exist_ok=False)
+        self.file = path.open("ab", buffering=0)
 
     def append_event(self, event_type: str, **fields: Any) -> None:
-        line = json.dumps({"type": event_type, **fields}) + "\n"
-        with self.lock:
-            self.file.write(line)
+        line = json.dumps({"type": event_type, **fields}).encode() + b"\n"
+        if (byte_count := self.file.write(line)) != len(line):
+            raise OSError(f"wrote {byte_count} of an event's {len(line)} bytes to {self.file.name}")
 
     def close(self) -> None:
         self.file.close()

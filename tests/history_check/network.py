@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -79,7 +80,11 @@ class Network:
         validators = self.list_nodes("validators")
         return [validator["index"] for validator in validators if bool(validator["behaviors"]) == is_hostile]
 
+    def log_step(self, step: str) -> None:
+        sys.stderr.write(f"{time.strftime('%X')} {self.data_directory}: {step}\n")
+
     def run_command(self, *arguments: str) -> "subprocess.CompletedProcess[str]":
+        self.log_step(f"running `wildgate {arguments[0]}`")
         prefix = self.launch_prefix if arguments[0] == "up" else []
         command = [*prefix, self.binary, *arguments, "--data-dir", str(self.data_directory)]
         return subprocess.run(command, capture_output=True, text=True, check=False)

@@ -87,6 +87,7 @@ def run_clients(
                 time.sleep(workload.passive_duration_s)
             is_load_stopped.set()
             load.result()
+            network.log_step("waiting for the last writes and reads")
             wait_for_completion(history, writers, readers)
         finally:
             is_load_stopped.set()

@@ -159,6 +159,7 @@ HISTORY_EDITS: dict[str, tuple[str, Edit]] = {
     "timely_expired_draw": ("faults", lambda events: extend_fault(events, {"type": "expire_round", "mode": "late"})),
     "read_under_refusal": ("faults", lambda events: extend_fault(events, {"type": "refuse_read"})),
     "long_page": ("faults", lambda events: extend_fault(events, {"type": "shorten_page", "limit": 3})),
+    "timeout": ("live", lambda events: events.insert(1, {"type": "timeout", "detail": "a step"})),
     "stall": ("live", lambda events: find_event(events, "faults", lambda e: e["expects_progress"]).update(end=0)),
 }
 

@@ -1,19 +1,24 @@
 """Offers writes at a fixed rate and records every attempt, including those that must be refused."""
 
+import contextlib
 import dataclasses
 import json
+import queue
 import random
 import secrets
 import threading
 import time
+from collections import defaultdict
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 
 from history import HistoryWriter, digest_texts
-from network import NO_RESPONSE, Network, Node
+from network import NO_RESPONSE, POLL_INTERVAL_S, Network, Node
 
 REQUESTS_PER_SECOND = 100
 MAX_CONCURRENT_REQUEST_COUNT = 512
+# Requests that are created, and that no thread has started.
+MAX_QUEUED_REQUEST_COUNT = 8
 RETRY_INTERVAL_S = 0.3
 UNKNOWN_STATUSES = (NO_RESPONSE, 504)
 UNAVAILABLE_STATUSES = (429, 503)
@@ -43,6 +48,9 @@ class Writers:
         self.request_count = 0
         self.executor = ThreadPoolExecutor(MAX_CONCURRENT_REQUEST_COUNT)
         self.futures: list[Future[None]] = []
+        self.unresolved_futures: defaultdict[Node, set[Future[None]]] = defaultdict(set)
+        # Has one item for each request that a thread has started, until `offer_load` counts it.
+        self.start_notifications: queue.SimpleQueue[None] = queue.SimpleQueue()
         self.is_aborted = threading.Event()
         # A sample of the saved requests, for retries long after their receipts.
         self.saved_requests: list[Request] = []
@@ -55,8 +63,14 @@ class Writers:
         self.next_draw_round = 0
 
     def offer_load(self, is_stopped: threading.Event) -> None:
-        send_time = time.monotonic()
+        """Creates an overdue request only when a thread can send it, because its draw round would expire in a queue."""
+        send_time, started_count = time.monotonic(), 0
         while not is_stopped.wait(max(send_time - time.monotonic(), 0)):
+            if len(self.futures) - started_count >= MAX_QUEUED_REQUEST_COUNT:
+                with contextlib.suppress(queue.Empty):
+                    self.start_notifications.get(timeout=POLL_INTERVAL_S)
+                    started_count += 1
+                continue
             mean_count = max(self.rate // REQUESTS_PER_SECOND, 1)
             record_count = self.random.choice([1, self.random.randint(1, 4 * mean_count)])
             for request in self.create_requests(record_count):
@@ -64,7 +78,16 @@ class Writers:
             send_time += record_count / self.rate
 
     def submit_request(self, request: Request) -> None:
-        self.futures.append(self.executor.submit(self.send_until_resolved, request))
+        future = self.executor.submit(self.send_until_resolved, request)
+        self.futures.append(future)
+        self.unresolved_futures[request.gateway].add(future)
+        future.add_done_callback(self.unresolved_futures[request.gateway].discard)
+
+    def select_gateway(self) -> Node:
+        """Skips a gateway that has its share of the threads, so that retries at a crashed one do not occupy all."""
+        gateways = self.network.list_gateways()
+        limit = MAX_CONCURRENT_REQUEST_COUNT // len(gateways)
+        return self.random.choice([node for node in gateways if len(self.unresolved_futures[node]) < limit] or gateways)
 
     def create_requests(self, record_count: int) -> list[Request]:
         """Returns a new valid request, and sometimes a duplicate or an invalid one."""
@@ -98,11 +121,12 @@ class Writers:
             shapes = ['"shuffle","size":52', '"integers","min":1,"max":6', f'"integers","min":{-(2**63)},"max":9']
             draw = f'{{"id":"{request_id}","round":{draw_round},"type":{self.random.choice(shapes)},"count":5}}'
             texts[-1] = f'{texts[-1][:-1]},"draw":{draw}}}'
-        gateway = self.random.choice(self.network.list_gateways())
+        gateway = self.select_gateway()
         return Request(request_id, gateway, request_id, [text.encode() for text in texts], has_draw=has_draw)
 
     def send_until_resolved(self, request: Request) -> None:
         """A request without a key is sent once, so that an unavailable status is final for it."""
+        self.start_notifications.put(None)
         allow_late = False
         while (status := self.send_attempt(request, allow_late=allow_late)) in UNKNOWN_STATUSES + UNAVAILABLE_STATUSES:
             allow_late |= status in UNKNOWN_STATUSES and request.has_draw and not request.refusal_status
@@ -140,7 +164,7 @@ class Writers:
         return status
 
     def is_idle(self) -> bool:
-        return all(future.done() for future in self.futures)
+        return all(future.done() for future in reversed(self.futures))
 
     def close(self) -> None:
         self.is_aborted.set()
