@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from history import HistoryWriter, digest_texts
-from network import CONNECTION_ERRORS, NO_RESPONSE, POLL_INTERVAL_S, Network, Node
+from network import CONNECTION_ERRORS, NO_RESPONSE, POLL_INTERVAL_S, REQUEST_TIMEOUT_S, Network, Node
 from writers import Writers
 
 # A paused node never answers, and a reader must move on.
@@ -27,6 +27,16 @@ class Reader:
         self.network, self.history, self.writers, self.gateway = network, history, writers, gateway
         self.page_position = self.stream_position = self.next_height = self.draw_position = 0
         self.record_count = 0
+        # The duration of the last read, by thread and event type.
+        self.read_durations_s: dict[tuple[int, str], float] = {}
+
+    def get_timeout(self, event_type: str) -> float:
+        """Doubles after a timeout, so that a read that takes longer than READ_TIMEOUT_S is not repeated forever."""
+        duration_s = self.read_durations_s.get((threading.get_ident(), event_type), 0)
+        return min(max(READ_TIMEOUT_S, 2 * duration_s), REQUEST_TIMEOUT_S)
+
+    def record_duration(self, event_type: str, start: float) -> None:
+        self.read_durations_s[threading.get_ident(), event_type] = time.monotonic() - start
 
     def select_node(self) -> Node:
         return self.gateway or Node("validators", random.choice(self.network.list_validators(is_hostile=False)))
@@ -34,7 +44,8 @@ class Reader:
     def fetch_body(self, event_type: str, path: str, **fields: Any) -> Any:
         """Returns the parsed body, or None if the node is unavailable."""
         node, start = self.select_node(), time.monotonic()
-        status, text = self.network.fetch_path(node, path, READ_TIMEOUT_S)
+        status, text = self.network.fetch_path(node, path, self.get_timeout(event_type))
+        self.record_duration(event_type, start)
         fields |= {"node": str(node), "start": start, "end": time.monotonic()}
         if status != 200:
             if status != NO_RESPONSE:
@@ -60,23 +71,28 @@ class Reader:
 
     def follow_stream(self, is_stopped: threading.Event) -> None:
         while not is_stopped.wait(POLL_INTERVAL_S):
-            node, deadline = self.select_node(), time.monotonic() + STREAM_LIFETIME_S
+            node, start, deadline = self.select_node(), time.monotonic(), None
             group: list[tuple[int, bytes]] = []
             with contextlib.suppress(*CONNECTION_ERRORS):
-                for event in self.read_stream_events(node):
+                for event in self.read_stream_events(node, is_stopped):
+                    if deadline is None:
+                        self.record_duration("stream", start)
+                        deadline = time.monotonic() + STREAM_LIFETIME_S
                     group.append(event)
                     if time.monotonic() > deadline:
                         break
                     if len(group) == MAX_STREAM_EVENT_GROUP_SIZE:
                         self.record_stream_events(node, group)
+            if deadline is None:
+                self.record_duration("stream", start)
             self.record_stream_events(node, group)
 
-    def read_stream_events(self, node: Node) -> Iterator[tuple[int, bytes]]:
+    def read_stream_events(self, node: Node, is_stopped: threading.Event) -> Iterator[tuple[int, bytes]]:
         headers = {"Last-Event-ID": str(self.stream_position - 1)} if self.stream_position else {}
-        with self.network.connect(node, READ_TIMEOUT_S) as connection:
+        with self.network.connect(node, self.get_timeout("stream")) as connection:
             connection.request("GET", "/v1/records/stream?from=0", headers=headers)
             response, remainder = connection.getresponse(), b""
-            while response.status == 200 and (chunk := response.read1()):
+            while response.status == 200 and not is_stopped.is_set() and (chunk := response.read1()):
                 *events, remainder = (remainder + chunk).split(b"\n\n")
                 for event in events:
                     lines = [line.partition(b": ") for line in event.split(b"\n")]

@@ -1,5 +1,6 @@
 """The recorder's limits on its own backlog, and on the time for which it waits."""
 
+import contextlib
 import itertools
 import json
 import threading
@@ -10,7 +11,8 @@ import pytest
 
 import faults
 from history import HistoryWriter
-from network import Network, Node, wait_until
+from network import NO_RESPONSE, Network, Node, wait_until
+from readers import READ_TIMEOUT_S, Reader
 from recorder import MIN_READ_POSITION_COUNT, wait_for_readers
 from writers import MAX_QUEUED_REQUEST_COUNT, Writers
 
@@ -116,3 +118,26 @@ def test_first_timeout_ends_the_schedule_and_names_its_step(
     (detail,) = [call.kwargs["detail"] for call in history.append_event.call_args_list if call.args == ("timeout",)]
     assert step in detail
     assert "withhold_round" in detail
+
+
+def test_reader_advances_on_a_node_that_is_slower_than_the_first_timeout(monkeypatch: pytest.MonkeyPatch) -> None:
+    latency_s, clock = 3 * READ_TIMEOUT_S, Mock(return_value=0.0)
+    monkeypatch.setattr("readers.time", Mock(monotonic=clock))
+
+    def wait_for_response(timeout_s: float) -> bool:
+        clock.return_value += min(latency_s, timeout_s)
+        return latency_s < timeout_s
+
+    def fetch_page(_node: Node, _path: str, timeout_s: float) -> tuple[int, bytes]:
+        return (200, b'{"records":[1,2]}') if wait_for_response(timeout_s) else (NO_RESPONSE, b"")
+
+    def connect_stream(_node: Node, timeout_s: float) -> contextlib.nullcontext[Mock]:
+        if not wait_for_response(timeout_s):
+            raise TimeoutError
+        response = Mock(status=200, read1=Mock(side_effect=[b"id: 0\ndata: 1\n\nid: 1\ndata: 2\n\n", b""]))
+        return contextlib.nullcontext(Mock(getresponse=lambda: response))
+
+    reader = Reader(Mock(fetch_path=fetch_page, connect=connect_stream), Mock(), Mock(), GATEWAYS[0])
+    reader.follow_pages(Mock(is_set=Mock(side_effect=[False, False, False, True])))
+    reader.follow_stream(Mock(is_set=lambda: False, wait=Mock(side_effect=[False, False, False, True])))
+    assert (reader.page_position, reader.stream_position) == (2, 2)
