@@ -155,12 +155,14 @@ test("a draw saves its arguments as they were at the call", async (context) => {
 });
 
 test("submitInBatches saves an array or a set as it was at the call", async (context) => {
+  // The second record is encoded before the first request in any case.
+  const bets = [...LARGE_BETS, ...LARGE_BETS];
   for (const isSet of [false, true]) {
     const { client, requests } = await serveResponses(
       context,
-      LARGE_BETS.map(() => RECEIPT),
+      bets.map(() => RECEIPT),
     );
-    const array = LARGE_BETS.map((bet) => ({ ...bet }));
+    const array = bets.map((bet) => ({ ...bet }));
     const set = new Set(array);
     const call = client.submitInBatches(isSet ? set : array);
     for (const bet of array) bet.kind = "changed";
@@ -168,9 +170,9 @@ test("submitInBatches saves an array or a set as it was at the call", async (con
     set.clear();
     await call;
     const isUnchanged = requests.map(
-      ({ body }, index) => body === JSON.stringify({ records: [LARGE_BETS[index]] }),
+      ({ body }, index) => body === JSON.stringify({ records: [bets[index]] }),
     );
-    assert.deepEqual(isUnchanged, [true, true]);
+    assert.deepEqual(isUnchanged, [true, true, true, true]);
   }
 });
 
