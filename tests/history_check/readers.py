@@ -91,13 +91,17 @@ class Reader:
         headers = {"Last-Event-ID": str(self.stream_position - 1)} if self.stream_position else {}
         with self.network.connect(node, self.get_timeout("stream")) as connection:
             connection.request("GET", "/v1/records/stream?from=0", headers=headers)
-            response, remainder = connection.getresponse(), b""
+            stream_socket, response, remainder = connection.sock, connection.getresponse(), b""
             while response.status == 200 and not is_stopped.is_set() and (chunk := response.read1()):
                 *events, remainder = (remainder + chunk).split(b"\n\n")
                 for event in events:
                     lines = [line.partition(b": ") for line in event.split(b"\n")]
                     if data := b"\n".join(value for name, _, value in lines if name == b"data"):
-                        yield next(int(value) for name, _, value in lines if name == b"id"), data
+                        position = next(int(value) for name, _, value in lines if name == b"id")
+                        if position + 1 >= self.writers.end_position and stream_socket.gettimeout() != READ_TIMEOUT_S:
+                            # The last events are recorded when the idle stream times out.
+                            stream_socket.settimeout(READ_TIMEOUT_S)
+                        yield position, data
 
     def record_stream_events(self, node: Node, group: list[tuple[int, bytes]]) -> None:
         """Empties `group`. Each id is digested with its data, and `position` is what the reader expects."""

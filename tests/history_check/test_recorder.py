@@ -121,7 +121,7 @@ def test_first_timeout_ends_the_schedule_and_names_its_step(
 
 
 def test_reader_advances_on_a_node_that_is_slower_than_the_first_timeout(monkeypatch: pytest.MonkeyPatch) -> None:
-    latency_s, clock = 3 * READ_TIMEOUT_S, Mock(return_value=0.0)
+    latency_s, clock, stream_socket = 3 * READ_TIMEOUT_S, Mock(return_value=0.0), Mock()
     monkeypatch.setattr("readers.time", Mock(monotonic=clock))
 
     def wait_for_response(timeout_s: float) -> bool:
@@ -135,9 +135,10 @@ def test_reader_advances_on_a_node_that_is_slower_than_the_first_timeout(monkeyp
         if not wait_for_response(timeout_s):
             raise TimeoutError
         response = Mock(status=200, read1=Mock(side_effect=[b"id: 0\ndata: 1\n\nid: 1\ndata: 2\n\n", b""]))
-        return contextlib.nullcontext(Mock(getresponse=lambda: response))
+        return contextlib.nullcontext(Mock(sock=stream_socket, getresponse=lambda: response))
 
-    reader = Reader(Mock(fetch_path=fetch_page, connect=connect_stream), Mock(), Mock(), GATEWAYS[0])
+    reader = Reader(Mock(fetch_path=fetch_page, connect=connect_stream), Mock(), Mock(end_position=2), GATEWAYS[0])
     reader.follow_pages(Mock(is_set=Mock(side_effect=[False, False, False, True])))
     reader.follow_stream(Mock(is_set=lambda: False, wait=Mock(side_effect=[False, False, False, True])))
     assert (reader.page_position, reader.stream_position) == (2, 2)
+    stream_socket.settimeout.assert_called_once_with(READ_TIMEOUT_S)
