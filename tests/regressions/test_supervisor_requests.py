@@ -202,6 +202,33 @@ def test_adoption_restarts_only_superseded_gateway(stack, tmp_path, named_cluste
     assert is_running(gateway_pid), "the adoption restarted a gateway that was not superseded"
 
 
+def test_restore_keeps_adopted_gateway(start_cluster, tmp_path):
+    cluster = start_cluster(4, validator_count=4)
+    machines, adopter = cluster.machines, cluster.machines[3]
+
+    def restart_machines(change_directory):
+        cluster.retry_write().require_body()
+        cluster.require_command("down")
+        for machine in machines:
+            machine.kill_processes()
+            change_directory(machine.directory)
+        cluster.start_machines(machines)
+        cluster.wait_for_ready()
+
+    restart_machines(lambda directory: run_tool("cp", "-a", directory, f"{directory}.backup"))
+    original_url = cluster.get_url()
+    cluster.adopt_gateway(adopter)
+    restart_machines(lambda directory: run_tool("cp", "-a", f"{directory}.backup/.", directory))
+    result = adopter.run_command("adopt-gateway", cluster.directory / machines[0].name / "keys/gateway-0.json")
+    assert "files in gateways/0" in result.stderr, "the gateway was adopted with the files of an abandoned history"
+    assert result.returncode != 0
+    cluster.descriptor["gateways"][0]["url"] = original_url
+    assert cluster.retry_write().status == 200, "the refused adoption stopped the gateway"
+    (adopter.directory / "gateways/0").rename(tmp_path / "abandoned")
+    cluster.adopt_gateway(adopter)
+    assert cluster.retry_write().status == 200
+
+
 def test_status_wait_exceeds_duration(stack, network):
     pids = [network.descriptor["supervisor_pid"]]
     stack.callback(send_signal, pids, signal.SIGCONT)

@@ -516,6 +516,13 @@ impl Supervisor {
             "cannot adopt gateway {index}: the machines that answer hold at most half of the validators"
         );
         if !self.state.lock().nodes.contains_key(&identity) {
+            // A gateway fails on the files of another history. They may be the only copy of its records, so they stay.
+            let has_started = self.state.lock().history.started_nodes.contains(&identity);
+            ensure!(
+                has_started || !data_dir.has_node_data(identity)?,
+                "cannot adopt gateway {index}: this machine has no record of running it, but its data directory has \
+                 files in gateways/{index}, as after a restore; move them away, and repeat the command"
+            );
             let listeners = Listeners::bind_for(settings, identity)?;
             self.environment.lock.check_held()?;
             write_json_durably(&data_dir.get_key_path(identity), &key_file)?;
