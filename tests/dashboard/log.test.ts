@@ -199,13 +199,15 @@ test("a forced draw is marked", async () => {
     body: JSON.stringify({ key: "table/9", outcome: [6] }),
   });
   assert(response.ok, await response.text());
-  await client.submitDraw({ kind: "roll", key: "table/9", data: {} }, "1", {
+  const position = await client.submitDraw({ kind: "roll", key: "table/9", data: {} }, "1", {
     type: "shuffle",
     size: 8,
     count: 1,
   });
   await clickButton(page, "Draws");
-  await waitForRow("last", "ready, forced[6]");
+  // The draw is late if its commit takes until its round is due.
+  const { late } = await client.waitForDraw(position);
+  await waitForRow("last", late ? "ready, late, forced[6]" : "ready, forced[6]");
 });
 
 test("an unreadable log says why in a sentence", async () => {

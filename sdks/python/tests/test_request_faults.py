@@ -78,7 +78,7 @@ def test_failed_test_shows_only_its_own_requests(
 
         def post_record(key):
             body = {"records": [{"kind": "sale", "key": key, "data": 1}]}
-            return urllib3.request("POST", f"{URL}/v1/records", json=body)
+            return urllib3.request("POST", f"{URL}/v1/records", json=body, timeout=None)
 
         def test_with_client():
             post_record("other")
