@@ -19,7 +19,7 @@ import pytest
 import wildgate
 from harness.conditions import require_setup, wait_until
 from harness.disks import mount_fuse
-from harness.processes import BINARY, is_running, kill_at_exit, run_process, start_process
+from harness.processes import BINARY, is_running, kill_at_exit, run_process, send_signal, start_process
 from harness.records import build_bet
 
 RUN_COMMAND = [BINARY, "run", "--validators", 4, "--"]
@@ -218,3 +218,23 @@ def test_nonblocking_standard_streams_fail(network):
         os.close(writer)
         time.sleep(1)
         assert len(output.readlines()) == 5_000
+
+
+@pytest.mark.parametrize(("subcommand", "user_command"), [("up", []), ("run", ["--", "sleep", 600])])
+def test_interrupted_launch_keeps_directory_locked(create_network, subcommand, user_command):
+    """SIGSTOP delays the supervisor as a slow disk would."""
+    network = create_network()
+
+    def read_supervisor_pid():
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            return int((network.directory / "supervisor.pid").read_text())
+
+    with start_process(*network.build_command(subcommand, "--validators", 16), *user_command) as launcher:
+        pid = require_setup(wait_until(read_supervisor_pid, 60, 0.001), "no supervisor has locked the directory")
+        with kill_at_exit(pid):
+            send_signal([pid], signal.SIGSTOP)
+            launcher.terminate()
+            assert not wait_until(lambda: launcher.poll() is not None, 3), "the supervisor outlives its launcher"
+            send_signal([pid], signal.SIGCONT)
+            launcher.wait(150)
+            network.assert_launch("--validators", 16)

@@ -5,6 +5,7 @@
 //! the network at the end of its input, which also covers a launcher that was killed. A launcher that has
 //! sent `ExpectSnapshot` gets a `NetworkSnapshot` as the last line of the output.
 
+use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use crate::Timeline;
 use crate::access::AccessOptions;
 use crate::control_client::ControlClient;
 use crate::descriptor::NetworkDescriptor;
+use crate::lock::STOP_TIMEOUT;
 use crate::network_copy::{check_copy_target, select_copy_scenario};
 use crate::network_options::NetworkOptions;
 use crate::scenario::Scenario;
@@ -105,6 +107,16 @@ impl LaunchedNetwork {
     /// Starts or resumes a network, and returns once it is ready. One machine of several is
     /// returned without waiting for the others.
     pub async fn start(options: LaunchOptions) -> Result<Self> {
+        let Ok(network) =
+            Self::start_with_interruption(options, std::future::pending::<Infallible>()).await?;
+        Ok(network)
+    }
+
+    /// Like `start`. If `interruption` completes first, its output is returned after the supervisor's exit or `STOP_TIMEOUT`.
+    pub async fn start_with_interruption<Output>(
+        options: LaunchOptions,
+        interruption: impl Future<Output = Output>,
+    ) -> Result<Result<Self, Output>> {
         let cleanup = tokio::task::spawn_blocking(remove_orphaned_directories);
         let from_dir = options.from_dir.as_deref().map(DataDir::new).transpose()?;
         let (data_dir, scenario) = match (&from_dir, &options.data_dir) {
@@ -149,16 +161,27 @@ impl LaunchedNetwork {
             access: options.access,
             cores: options.cores,
         };
-        // If the supervisor has exited, the next read reports that with its cause.
-        let _ = input.write_all(&encode_line(&request)).await;
         let output = supervisor.stdout.take().context("the supervisor has no standard output")?;
         let (mut output, final_output) = (BufReader::new(output), Vec::new());
-        let response = read_launch_result(&mut supervisor, &mut output, &data_dir).await;
+        let request_launch = async {
+            // If the supervisor has exited, the next read reports that with its cause.
+            let _ = input.write_all(&encode_line(&request)).await;
+            read_launch_result(&mut supervisor, &mut output, &data_dir).await
+        };
+        let response = tokio::select! {
+            response = request_launch => response,
+            cause = interruption => {
+                drop((input, output));
+                // The supervisor has the directory's lock until it exits.
+                let _ = tokio::time::timeout(STOP_TIMEOUT, supervisor.wait()).await;
+                return Ok(Err(cause));
+            }
+        };
         let LaunchResponse { descriptor, initial_state } =
             omit_temporary_log(response, temporary_dir.as_ref())?;
         cleanup.await?;
         let control = ControlClient::new(&descriptor)?;
-        Ok(Self {
+        Ok(Ok(Self {
             supervisor,
             input,
             output,
@@ -168,7 +191,7 @@ impl LaunchedNetwork {
             initial_state,
             control,
             temporary_dir,
-        })
+        }))
     }
 
     /// The descriptor at launch. `NetworkDescriptor::read_from` has the present pids.

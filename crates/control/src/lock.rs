@@ -31,7 +31,7 @@ const SUPERVISOR_EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Covers the exit of its nodes, on a busy machine.
 const NODE_EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 const TERMINATE_TIMEOUT: Duration = Duration::from_secs(5);
-const STOP_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 
 fn is_acquired(result: Result<(), TryLockError>) -> Result<bool> {
     match result {

@@ -66,10 +66,11 @@ pub async fn run_with_network(mut arguments: Arguments) -> Result<ExitCode> {
         prepare_report_directory(directory, options.network.scenario.as_ref().map(Path::new))?;
     }
     let mut signals = StopSignals::new()?;
-    let mut network = tokio::select! {
-        result = LaunchedNetwork::start(options) => result?,
-        stop = signals.receive_signal() => return Ok(convert_signal(stop.signal.as_raw()).into()),
-    };
+    let mut network =
+        match LaunchedNetwork::start_with_interruption(options, signals.receive_signal()).await? {
+            Ok(network) => network,
+            Err(stop) => return Ok(convert_signal(stop.signal.as_raw()).into()),
+        };
     let descriptor = network.get_descriptor();
     print_diagnostic(format_args!("wildgate: ready with seed {}", descriptor.seed));
     // The URL contains the control token, which must not appear in a CI log.

@@ -45,9 +45,8 @@ pub async fn run_up(arguments: Arguments) -> Result<ExitCode> {
     tokio::pin!(wait_for_stop);
     let data_dir = (!temporary).then(|| data_dir.get_path().into());
     let options = LaunchOptions { host, ..launch.create_options(data_dir) };
-    let mut network = tokio::select! {
-        result = LaunchedNetwork::start(options) => result?,
-        () = &mut wait_for_stop => anyhow::bail!("interrupted before the network was ready"),
+    let Ok(mut network) = LaunchedNetwork::start_with_interruption(options, &mut wait_for_stop).await? else {
+        anyhow::bail!("interrupted before the network was ready");
     };
     let descriptor = network.get_descriptor().clone();
     if detach {
