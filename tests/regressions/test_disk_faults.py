@@ -570,3 +570,12 @@ def test_full_disk_reopens_shorter_log(stack, network, is_deleted):
     assert wait_until(
         lambda: network.write_records().status == network.call_node("/v1/records?limit=1").status == 200, 30
     )
+
+
+def test_extended_index_is_reopened_without_retry(network):
+    """The append for a later write must detect the change, since no lookup reads the file."""
+    path = network.directory / "gateways/0/idempotency.index"
+    receipt = network.save_records(key="bet-1")
+    os.truncate(path, 1 << 20)
+    assert wait_until(lambda: network.write_records().status == 200 and path.stat().st_size < 1 << 20, 60, 0.2)
+    assert wait_until(lambda: network.write_records(key="bet-1") == (200, receipt), 60)

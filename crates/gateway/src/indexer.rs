@@ -89,8 +89,13 @@ impl Indexer {
                 }
                 anyhow::Ok(())
             };
-            // After a failed write, `index` and the `WriteTable` still have every key, so retries are answered.
-            let cause = update_index.await.err().map(|error| format!("{error:#}"));
+            let cause = match update_index.await {
+                Err(error) if matches!(error.downcast_ref(), Some(IndexError::Damage(_))) => {
+                    return Err(error);
+                }
+                // After a failed write, `index` and the `WriteTable` still have every key, so retries are answered.
+                result => result.err().map(|error| format!("{error:#}")),
+            };
             self.gateway.set_store_error(Store::KeyIndex, cause.clone());
             if let Some(cause) = cause {
                 tracing::warn!("new writes are refused: {cause}");

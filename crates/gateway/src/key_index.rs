@@ -105,6 +105,8 @@ fn locate_entry(entry_index: u64) -> (usize, ChainPointer) {
 struct IndexSummary {
     entry_count: u64,
     checkpoint: Option<Checkpoint>,
+    /// The index of the entry of `checkpoint`.
+    checkpoint_index: u64,
     draw_rounds: BTreeSet<Round>,
     /// The first `stored_segment_count` segments. All groups but the last are full.
     groups: Arc<[Arc<SegmentGroup>]>,
@@ -189,7 +191,9 @@ impl IndexSummary {
         }
         match entry {
             KeyIndexEntry::Header { .. } => {}
-            KeyIndexEntry::Checkpoint(checkpoint) => self.checkpoint = Some(*checkpoint),
+            KeyIndexEntry::Checkpoint(checkpoint) => {
+                (self.checkpoint, self.checkpoint_index) = (Some(*checkpoint), self.entry_count - 1)
+            }
             KeyIndexEntry::DrawRound(round) => _ = self.draw_rounds.insert(*round),
             KeyIndexEntry::Request { identity, .. } => {
                 self.segments[segment_index].insert_key(KeyLocation::new(identity.key_hash), link);
@@ -206,6 +210,8 @@ struct SharedIndex {
     summary: RwLock<IndexSummary>,
     /// Held for a whole update, whereas `summary` is never locked for writing during IO.
     writer: Mutex<()>,
+    /// The length of `file` if no write had failed.
+    max_byte_count: AtomicU64,
 }
 
 #[derive(Clone)]
@@ -237,6 +243,7 @@ impl KeyIndex {
             directory,
             summary: RwLock::new(summary),
             writer: Mutex::new(()),
+            max_byte_count: byte_count.into(),
         }));
         if byte_count == 0 {
             index.append_entries(&[KeyIndexEntry::Header { format_version: INDEX_FORMAT_VERSION }])?;
@@ -278,6 +285,9 @@ impl KeyIndex {
                 group.read_chains(location)?.into_iter().map(|(index, link)| (first_index + index, link)),
             );
         }
+        if chains.is_empty() {
+            return Ok(None);
+        }
         let mut matches = Vec::new();
         for (segment_index, mut link) in chains {
             while link != 0 {
@@ -291,7 +301,9 @@ impl KeyIndex {
                         record_count,
                         height,
                         previous,
-                    }) if previous < link => {
+                    }) if previous < link
+                        && KeyLocation::new(identity.key_hash).bucket_index == location.bucket_index =>
+                    {
                         if identity.key_hash == key_hash {
                             matches.push((
                                 identity.records_hash,
@@ -304,7 +316,24 @@ impl KeyIndex {
                 }
             }
         }
+        self.verify_checkpoint()?;
         Ok(matches.into_iter().min_by_key(|(_, receipt)| receipt.first_position))
+    }
+
+    /// Fails if the file has lost its last checkpoint. Another index that is copied over it has valid entries, but
+    /// not at the offsets in `summary`.
+    fn verify_checkpoint(&self) -> Result<(), IndexError> {
+        let summary = self.0.summary.read();
+        let (Some(checkpoint), entry_index) = (summary.checkpoint, summary.checkpoint_index) else {
+            return Ok(());
+        };
+        drop(summary);
+        let mut bytes = [0; ENTRY_BYTES];
+        match self.0.file.read_exact_at(&mut bytes, entry_index * ENTRY_BYTES as u64) {
+            Ok(()) if bytes == KeyIndexEntry::Checkpoint(checkpoint).encode_entry(entry_index) => Ok(()),
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error.into()),
+            _ => Err(IndexError::Damage(entry_index)),
+        }
     }
 
     /// `update` must complete the index up to `checkpoint`. Blocks on the disk.
@@ -340,6 +369,13 @@ impl KeyIndex {
         let first_index = self.0.summary.read().entry_count;
         let encoded: Vec<_> =
             (first_index..).zip(entries).map(|(index, entry)| entry.encode_entry(index)).collect();
+        self.verify_checkpoint()?;
+        // The next `open` would accept another index's entries behind these.
+        if self.0.file.metadata()?.len() > self.0.max_byte_count.load(Ordering::Relaxed) {
+            return Err(IndexError::Damage(first_index));
+        }
+        let end_offset = (first_index + entries.len() as u64) * ENTRY_BYTES as u64;
+        self.0.max_byte_count.fetch_max(end_offset, Ordering::Relaxed);
         self.0.file.write_all_at(encoded.as_flattened(), first_index * ENTRY_BYTES as u64)?;
         for chunk in entries.chunks(ENTRIES_PER_LOCK) {
             let mut summary = self.0.summary.write();
@@ -449,6 +485,43 @@ pub(crate) mod tests {
         let index = complete_index(file.path());
         file.as_file().write_all_at(&[0xff; 4], ENTRY_BYTES as u64 + 40).unwrap();
         assert!(matches!(index.find_request(create_request(0).0.key_hash), Err(IndexError::Damage(1))));
+    }
+
+    /// An open index of the first height's keys after `padding_count` checkpoints. A complete index then overwrites its file.
+    fn create_overwritten_index(path: &Path, padding_count: usize) -> KeyIndex {
+        let backup = tempfile::NamedTempFile::new().unwrap();
+        complete_index(backup.path());
+        let index = KeyIndex::open(path).unwrap();
+        for _ in 0..padding_count {
+            index.write_update(&IndexUpdate::default(), create_checkpoint(Height(0))).unwrap();
+        }
+        let requests = (0..KEYS_PER_HEIGHT).map(create_request).collect();
+        let update = IndexUpdate { requests, draw_rounds: [Round(0)].into() };
+        index.write_update(&update, create_checkpoint(Height(1))).unwrap();
+        std::fs::copy(backup.path(), path).unwrap();
+        index
+    }
+
+    #[test]
+    fn lookup_in_an_overwritten_file_is_an_error_and_not_a_miss() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let index = create_overwritten_index(file.path(), 3);
+        for key in 0..KEYS_PER_HEIGHT {
+            let result = index.find_request(create_request(key).0.key_hash);
+            assert!(matches!(result, Err(IndexError::Damage(_))), "key {key}: {result:?}");
+        }
+    }
+
+    #[test]
+    fn update_of_an_overwritten_file_fails_and_keeps_its_keys() {
+        // Without padding, the open index is a prefix of the other.
+        for padding_count in [0, 3, 1_000] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            let index = create_overwritten_index(file.path(), padding_count);
+            let result = index.write_update(&IndexUpdate::default(), create_checkpoint(Height(1)));
+            check_index(&complete_index(file.path()));
+            assert!(matches!(result, Err(IndexError::Damage(_))), "padding_count {padding_count}");
+        }
     }
 
     #[test]
