@@ -70,11 +70,16 @@ impl DrandState {
     async fn read_round(&self, round: Round) -> Result<Json<DrandRound>, Problem> {
         self.source.check_readable()?;
         let latest_round = self.source.get_latest_round();
-        let round = if round == Round(0) { latest_round.unwrap_or(Round(1)) } else { round };
-        let signature = match self.source.get_signature(round) {
+        let awaits_first_round = round == Round(0) && latest_round.is_none();
+        let mut round = if round == Round(0) { latest_round.unwrap_or(Round(1)) } else { round };
+        let mut signature = match self.source.get_signature(round) {
             Some(signature) => Some(signature),
             None => self.obtain_signature(round, latest_round).await,
         };
+        // The first published round need not be round 1.
+        if awaits_first_round && let Some(latest_round) = self.source.get_latest_round() {
+            (round, signature) = (latest_round, self.source.get_signature(latest_round));
+        }
         self.source.check_readable()?;
         let signature = signature.ok_or_else(|| {
             if Some(round) < self.source.get_latest_round() && self.source.can_obtain_round(round) {
@@ -169,4 +174,53 @@ async fn get_drand_health(State(state): State<DrandState>) -> Result<Json<DrandH
         )));
     }
     Ok(Json(health))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::OnceLock;
+
+    use wildgate_types::{ByteArray, Parameters, generate_genesis};
+
+    use super::*;
+
+    /// Publishes round 8 first, while a request waits, and then supplies the skipped rounds too.
+    #[derive(Default)]
+    struct SkippingSource(OnceLock<Round>);
+
+    impl RoundSource for SkippingSource {
+        fn get_signature(&self, round: Round) -> Option<BlsSignature> {
+            (Some(round) <= self.get_latest_round()).then_some(ByteArray([round.0 as u8; 48]))
+        }
+
+        fn get_latest_round(&self) -> Option<Round> {
+            self.0.get().copied()
+        }
+
+        fn get_due_round(&self) -> Round {
+            Round(8)
+        }
+
+        fn can_obtain_round(&self, _: Round) -> bool {
+            true
+        }
+
+        fn wait_for_round(&self, _: Round) -> BoxFuture<'_, ()> {
+            Box::pin(async { self.0.set(Round(8)).unwrap() })
+        }
+    }
+
+    #[tokio::test]
+    async fn request_that_waits_for_the_first_round_gets_the_latest_or_its_own() {
+        let genesis = generate_genesis(1, Digest::default(), Parameters::new(4, 0), 4, 1);
+        let committee = Arc::new(Committee::new(genesis).unwrap());
+        for (requested_round, expected_round) in [(Round(0), Round(8)), (Round(1), Round(1))] {
+            let state =
+                DrandState { committee: committee.clone(), source: Arc::new(SkippingSource::default()) };
+            let Json(response) = state.read_round(requested_round).await.unwrap();
+            let expected =
+                DrandRound::new(expected_round, state.source.get_signature(expected_round).unwrap());
+            assert_eq!(serde_json::json!(response), serde_json::json!(expected));
+        }
+    }
 }
