@@ -5,5 +5,6 @@
 - **Cause:** Only the first request was encoded before the first `await`.
 - **Fix:** An array or a `Set` is encoded at the call. Other iterables stay lazy, since they may exceed the memory. Python's call blocks, and Rust's borrows or owns its input.
 - **Rejected:** A shallow copy, which would still save later edits of the records.
-- **Cost:** The encoded array is in memory until the call ends.
+- **Cost:** The encoded array is in memory until the call ends. The model tester `porters` measured a blocked event loop for 2.2 s per million bets, which timed out a concurrent call,
+  and 1.5 million bets exhausted a heap of 256 MiB. The fix stays, because the loss was silent. `array.values()` avoids both.
 - **Tests:** "submitInBatches saves an array or a set as it was at the call" and "an encoding error in an array follows the earlier requests" in `http.test.ts`.

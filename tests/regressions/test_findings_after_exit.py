@@ -4,6 +4,8 @@ import json
 import signal
 import time
 
+import pytest
+
 from harness.clocks import build_clock_environment, set_clock_offset
 from harness.conditions import require_setup, wait_until
 from harness.processes import send_signal
@@ -38,4 +40,16 @@ def test_clock_step_gives_abandoned_write(start_network, tmp_path):
     network.stop_nodes()
     [path] = network.directory.rglob("findings.json")
     finding_counts = json.loads(path.read_text())["finding_counts"]
+    assert finding_counts == {}, "a write that the app may still retry has a finding"
+
+
+@pytest.mark.open_bug("a write that the app may still retry has a finding", is_intermittent=True)
+def test_forward_step_gives_abandoned_write(start_network, tmp_path):
+    """It passes if the gateway answers the final query's inquiries too late."""
+    clock_path = tmp_path / "clock"
+    set_clock_offset(clock_path, 0)
+    network = start_network(environment=build_clock_environment(clock_path))
+    network.lose_receipt()
+    set_clock_offset(clock_path, 5)
+    finding_counts = network.call_control("/v1/findings?final=true").require_body()["finding_counts"]
     assert finding_counts == {}, "a write that the app may still retry has a finding"

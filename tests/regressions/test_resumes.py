@@ -93,7 +93,7 @@ def test_index_retries_keep_launch_waiting(tmp_path, network, create_network):
 
 @pytest.mark.needs("strace")
 def test_slow_replay_exceeds_ready_timeout(start_network, create_network):
-    """About 40 reads of one log take 4 s each. Faster clocks would also multiply the latency of strace."""
+    """Each read of one log takes 4 s. Faster clocks would also multiply the latency of strace."""
     network = start_network("epoch_length = 4")
     for _ in range(8):
         network.save_records([build_bet(os.urandom(500_000).hex())])

@@ -18,6 +18,7 @@ pub struct Record {
 }
 
 impl Record {
+    /// Encodes `data` as `serde_json` does, so NaN and the infinities become `null`.
     pub fn new(kind: impl Into<String>, data: &(impl Serialize + ?Sized)) -> Result<Self, Error> {
         Ok(Self { kind: kind.into(), key: None, data: JsonText::from_value(data)?, draw: None })
     }

@@ -39,10 +39,6 @@ pub(super) enum Event {
         start_unix_ms: u64,
         unix_ms: u64,
     },
-    /// The wall clock has advanced by `step_ms` more than the monotonic one.
-    ClockStepped {
-        step_ms: i64,
-    },
     RequestSelected {
         fault_id: FaultId,
     },
@@ -226,7 +222,6 @@ impl NodeObserver {
             Event::Resumed { start_unix_ms, unix_ms } => {
                 self.readers.lock().extend_pauses(start_unix_ms, unix_ms)
             }
-            Event::ClockStepped { step_ms } => self.readers.lock().clock_steps.add_step(step_ms),
             Event::RequestSelected { fault_id } => {
                 *self.queue.lock().selection_counts.entry(fault_id).or_default() += 1
             }

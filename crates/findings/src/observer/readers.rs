@@ -338,33 +338,6 @@ impl FilterReaders {
     }
 }
 
-/// The steps of the wall clock, which are no part of a pause between two requests for a draw.
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct ClockSteps {
-    /// `None` before the first step.
-    sum_ms: Option<i64>,
-    /// By position, `sum_ms` at the end of the last request for the draw.
-    pause_start_sums_ms: RecentMap<u64, i64, { 1 << 15 }>,
-}
-
-impl ClockSteps {
-    pub fn add_step(&mut self, step_ms: i64) {
-        *self.sum_ms.get_or_insert(0) += step_ms;
-    }
-
-    fn start_pause(&mut self, position: u64) {
-        if let Some(sum_ms) = self.sum_ms {
-            *self.pause_start_sums_ms.get_or_default(position) = sum_ms;
-        }
-    }
-
-    /// The net step since `start_pause`; 0 if it is backward.
-    fn measure_forward_step_ms(&self, position: u64) -> u64 {
-        let start_sum_ms = self.pause_start_sums_ms.get_value(&position).copied().unwrap_or(0);
-        u64::try_from(self.sum_ms.unwrap_or(0) - start_sum_ms).unwrap_or(0)
-    }
-}
-
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct ReaderTable {
     by_filter: HashMap<ReadFilter, FilterReaders>,
@@ -375,8 +348,6 @@ pub(super) struct ReaderTable {
     /// By position, `ReadSummary::earlier_waits`. A list stays short, since each entry doubles `DrawWait::max_pause_ms`.
     #[serde(default)]
     earlier_waits: RecentMap<u64, Vec<Range<u64>>, { 1 << 15 }>,
-    #[serde(default)]
-    pub clock_steps: ClockSteps,
     /// Of the last inquiry.
     retained_unix_ms: Option<u64>,
 }
@@ -454,8 +425,7 @@ impl ReaderTable {
             is_open: true,
         };
         let (wait, open_count) = self.draw_waits.get_or_insert(position, || (new_wait, 0));
-        let step_ms = self.clock_steps.measure_forward_step_ms(position);
-        let pause_ms = if *open_count > 0 { 0 } else { unix_ms.saturating_sub(wait.last_unix_ms + step_ms) };
+        let pause_ms = if *open_count > 0 { 0 } else { unix_ms.saturating_sub(wait.last_unix_ms) };
         if pause_ms > wait.max_pause_ms {
             self.earlier_waits.get_or_default(position).push(wait.resumed_unix_ms..wait.last_unix_ms);
             wait.resumed_unix_ms = unix_ms;
@@ -468,7 +438,6 @@ impl ReaderTable {
         if let Some(&entry) = self.draw_waits.get_value(&position) {
             let (wait, open_count) = self.draw_waits.get_or_insert(position, || entry);
             (wait.last_unix_ms, *open_count) = (wait.last_unix_ms.max(unix_ms), open_count.saturating_sub(1));
-            self.clock_steps.start_pause(position);
         }
     }
 
@@ -519,7 +488,6 @@ impl ReaderTable {
     pub fn summarize_reads(&self, probe: &ReadProbe, unix_ms: u64) -> ReadSummary {
         let positions = probe.positions.clone().take(MAX_PROBED_POSITION_COUNT);
         let lookup_height = positions.filter_map(|position| self.lookups.get_value(&position).copied()).min();
-        let step_ms = self.clock_steps.measure_forward_step_ms(probe.positions.start);
         let wait = self.draw_waits.get_value(&probe.positions.start).map(|&(wait, open_count)| DrawWait {
             last_unix_ms: wait.last_unix_ms.max(if open_count > 0 {
                 unix_ms.saturating_sub(DISCONNECT_DELAY_MS)
@@ -527,7 +495,6 @@ impl ReaderTable {
                 0
             }),
             is_open: open_count > 0,
-            max_pause_ms: wait.max_pause_ms + if open_count > 0 { 0 } else { step_ms },
             ..wait
         });
         let earlier_waits = self.earlier_waits.get_value(&probe.positions.start).cloned().unwrap_or_default();

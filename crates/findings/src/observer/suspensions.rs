@@ -1,4 +1,4 @@
-//! Detects that a gateway's process was paused, or that its wall clock has stepped. Neither is a pause in the app's wait for a draw.
+//! Detects that a gateway's process was paused. An app that it has blocked meanwhile has not stopped waiting for its draws.
 
 use std::time::{Duration, Instant};
 
@@ -27,18 +27,10 @@ impl NodeObserver {
         let mut last_heartbeat = self.last_heartbeat.lock();
         let Some(Heartbeat { unix_ms: start_unix_ms, instant }) = *last_heartbeat else { return };
         // A step of the wall clock is no suspension.
-        let elapsed = instant.elapsed();
-        let expected_unix_ms = start_unix_ms + elapsed.as_millis() as u64;
-        let end_unix_ms = unix_ms.min(expected_unix_ms);
-        let heartbeat = Heartbeat { unix_ms, instant: instant + elapsed };
+        let end_unix_ms = unix_ms.min(start_unix_ms + instant.elapsed().as_millis() as u64);
         if start_unix_ms + MIN_SUSPENSION_MS <= end_unix_ms {
             self.record_event(Event::Resumed { start_unix_ms, unix_ms: end_unix_ms });
-            *last_heartbeat = Some(heartbeat);
-        }
-        let step_ms = unix_ms.wrapping_sub(expected_unix_ms).cast_signed();
-        if step_ms.unsigned_abs() >= MIN_SUSPENSION_MS {
-            self.record_event(Event::ClockStepped { step_ms });
-            *last_heartbeat = Some(heartbeat);
+            *last_heartbeat = Some(Heartbeat { unix_ms, instant: Instant::now() });
         }
     }
 }
