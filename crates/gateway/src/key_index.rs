@@ -28,8 +28,8 @@ use crate::key_buckets::{
 };
 
 /// Version 1 did not identify its chain, and version 2 may lack the keys of valid batches that release 0.3.0 took for
-/// undecodable. Such a file is rebuilt from the log.
-const INDEX_FORMAT_VERSION: u32 = 3;
+/// undecodable. Version 3 had no checksum across entries. Such a file is rebuilt from the log.
+const INDEX_FORMAT_VERSION: u32 = 4;
 const ENTRY_BYTES: usize = 64;
 const BODY_BYTES: usize = ENTRY_BYTES - size_of::<u32>();
 const READ_BUFFER_BYTES: usize = 1 << 16;
@@ -50,7 +50,8 @@ enum KeyIndexEntry {
     Header {
         format_version: u32,
     },
-    Checkpoint(Checkpoint),
+    /// Has the checksum of all earlier entries, so it is invalid behind the start of another index.
+    Checkpoint(Checkpoint, u32),
     DrawRound(Round),
     Request {
         identity: RequestIdentity,
@@ -67,6 +68,14 @@ impl KeyIndexEntry {
         let mut hasher = crc32fast::Hasher::new_with_initial(entry_index as u32);
         hasher.update(body);
         hasher.finalize().to_le_bytes()
+    }
+
+    /// The checksum of the entries up to this one, if `prefix_checksum` is that of the earlier ones.
+    fn extend_checksum(prefix_checksum: u32, entry: &Self) -> u32 {
+        u32::from_le_bytes(Self::compute_checksum(
+            prefix_checksum.into(),
+            &entry.encode_entry(0)[..BODY_BYTES],
+        ))
     }
 
     fn encode_entry(&self, entry_index: u64) -> [u8; ENTRY_BYTES] {
@@ -105,8 +114,10 @@ fn locate_entry(entry_index: u64) -> (usize, ChainPointer) {
 struct IndexSummary {
     entry_count: u64,
     checkpoint: Option<Checkpoint>,
-    /// The index of the entry of `checkpoint`.
-    checkpoint_index: u64,
+    /// The index and the bytes of the entry of `checkpoint`.
+    checkpoint_entry: Option<(u64, [u8; ENTRY_BYTES])>,
+    /// Of all `entry_count` entries.
+    checksum: u32,
     draw_rounds: BTreeSet<Round>,
     /// The first `stored_segment_count` segments. All groups but the last are full.
     groups: Arc<[Arc<SegmentGroup>]>,
@@ -132,7 +143,10 @@ impl IndexSummary {
                 Some(KeyIndexEntry::Header { format_version }) if format_version < INDEX_FORMAT_VERSION => {
                     break;
                 }
-                Some(entry @ KeyIndexEntry::Checkpoint(_)) => {
+                Some(entry @ KeyIndexEntry::Checkpoint(_, checksum))
+                    if checksum
+                        == uncovered.iter().fold(summary.checksum, KeyIndexEntry::extend_checksum) =>
+                {
                     uncovered.drain(..).chain([entry]).for_each(|entry| summary.apply_entry(&entry));
                     if MAX_READ_INDEX.fetch_max(entry_index, Ordering::Relaxed) < entry_index {
                         report_progress();
@@ -146,14 +160,14 @@ impl IndexSummary {
                         }
                     }
                 }
-                Some(entry) => uncovered.push(entry),
-                None => {
+                None | Some(KeyIndexEntry::Checkpoint(..)) => {
                     tracing::warn!(
                         "{}; the log is indexed again from there",
                         IndexError::Damage(entry_index)
                     );
                     break;
                 }
+                Some(entry) => uncovered.push(entry),
             }
         }
         Ok(summary)
@@ -186,13 +200,16 @@ impl IndexSummary {
         let (segment_index, link) = locate_entry(self.entry_count);
         let segment_index = segment_index - self.stored_segment_count;
         self.entry_count += 1;
+        self.checksum = KeyIndexEntry::extend_checksum(self.checksum, entry);
         if segment_index == self.segments.len() {
             self.segments.push_back(SegmentBuckets::new());
         }
         match entry {
             KeyIndexEntry::Header { .. } => {}
-            KeyIndexEntry::Checkpoint(checkpoint) => {
-                (self.checkpoint, self.checkpoint_index) = (Some(*checkpoint), self.entry_count - 1)
+            KeyIndexEntry::Checkpoint(checkpoint, _) => {
+                let entry_index = self.entry_count - 1;
+                self.checkpoint = Some(*checkpoint);
+                self.checkpoint_entry = Some((entry_index, entry.encode_entry(entry_index)));
             }
             KeyIndexEntry::DrawRound(round) => _ = self.draw_rounds.insert(*round),
             KeyIndexEntry::Request { identity, .. } => {
@@ -323,14 +340,12 @@ impl KeyIndex {
     /// Fails if the file has lost its last checkpoint. Another index that is copied over it has valid entries, but
     /// not at the offsets in `summary`.
     fn verify_checkpoint(&self) -> Result<(), IndexError> {
-        let summary = self.0.summary.read();
-        let (Some(checkpoint), entry_index) = (summary.checkpoint, summary.checkpoint_index) else {
+        let Some((entry_index, expected_bytes)) = self.0.summary.read().checkpoint_entry else {
             return Ok(());
         };
-        drop(summary);
         let mut bytes = [0; ENTRY_BYTES];
         match self.0.file.read_exact_at(&mut bytes, entry_index * ENTRY_BYTES as u64) {
-            Ok(()) if bytes == KeyIndexEntry::Checkpoint(checkpoint).encode_entry(entry_index) => Ok(()),
+            Ok(()) if bytes == expected_bytes => Ok(()),
             Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error.into()),
             _ => Err(IndexError::Damage(entry_index)),
         }
@@ -354,7 +369,8 @@ impl KeyIndex {
         entries.extend(
             update.draw_rounds.difference(&summary.draw_rounds).copied().map(KeyIndexEntry::DrawRound),
         );
-        entries.push(KeyIndexEntry::Checkpoint(checkpoint));
+        let checksum = entries.iter().fold(summary.checksum, KeyIndexEntry::extend_checksum);
+        entries.push(KeyIndexEntry::Checkpoint(checkpoint, checksum));
         drop(summary);
         self.append_entries(&entries)
     }
@@ -521,6 +537,25 @@ pub(crate) mod tests {
             let result = index.write_update(&IndexUpdate::default(), create_checkpoint(Height(1)));
             check_index(&complete_index(file.path()));
             assert!(matches!(result, Err(IndexError::Damage(_))), "padding_count {padding_count}");
+        }
+    }
+
+    #[test]
+    fn finds_every_key_in_a_file_that_starts_with_another_index() {
+        let (file, other) =
+            (tempfile::NamedTempFile::new().unwrap(), tempfile::NamedTempFile::new().unwrap());
+        let padded_index = KeyIndex::open(other.path()).unwrap();
+        for _ in 0..3 {
+            padded_index.write_update(&IndexUpdate::default(), create_checkpoint(Height(0))).unwrap();
+        }
+        let [intact, padded] = [&file, &other].map(|file| {
+            complete_index(file.path());
+            std::fs::read(file).unwrap()
+        });
+        for offset in (0..intact.len()).step_by(23 * ENTRY_BYTES) {
+            std::fs::write(&file, [&padded[..offset], &intact[offset..]].concat()).unwrap();
+            check_index(&complete_index(file.path()));
+            check_index(&KeyIndex::open(file.path()).unwrap());
         }
     }
 
