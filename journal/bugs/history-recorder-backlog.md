@@ -19,3 +19,4 @@
   sustains the offered rate.
 - **Test:** `tests/history_check/test_recorder.py` has one for each defect.
 - **Earlier attempt:** A process for each recording raised the rate at which the backlog began, but did not bound it.
+- **Review:** The model tester `examiners` showed that the changed recorder passed with one gateway stalled until its restart, and with pages of 5 s. It now needs a receipt from every gateway before each restart, and one read per route within 3 s. Slow streams still pass.

@@ -95,6 +95,8 @@ class FaultInjector:
         faults += [{"type": "kill_network"}] * can_kill_network
         self.random.shuffle(faults)
         for index, fault in enumerate(faults):
+            if fault["type"] in ("gateway_crash", "kill_network"):
+                self.wait_for_gateways()
             if fault["type"] == "kill_network":
                 start = time.monotonic()
                 self.network.kill_and_resume()
@@ -112,6 +114,11 @@ class FaultInjector:
         if not self.has_timed_out and not wait_until(is_done, PROGRESS_TIMEOUT_S):
             self.has_timed_out = True
             self.history.append_event("timeout", detail=f"the recorder waited {PROGRESS_TIMEOUT_S} s for {step}")
+
+    def wait_for_gateways(self) -> None:
+        """A restart would hide a stalled gateway, because the receipts of any other count as progress."""
+        start, gateways, saved_times = time.monotonic(), self.network.list_gateways(), self.writers.gateway_saved_times
+        self.wait_for_step("a new receipt at every gateway", lambda: all(saved_times[g] > start for g in gateways))
 
     def create_hostile_faults(self) -> list[Any]:
         behaviors = self.random.sample(BEHAVIORS, 2)

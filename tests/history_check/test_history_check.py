@@ -16,6 +16,7 @@ from checker import check_directory, check_history
 from final_log import FinalLog, read_json_lines
 from history import EXPORT_FILE_NAME, HISTORY_FILE_NAME
 from network import Network
+from readers import READ_TIMEOUT_S
 from recorder import Workload, record_new_network
 from violation import ViolationError
 
@@ -57,6 +58,17 @@ def test_history_under_faults_keeps_every_promise(output_directories: dict[str, 
     assert {0, 200, 400, 422, 429, 503, 504} <= counts["write_statuses"].keys()
     assert len(counts["faults"]) == 21
     assert counts["draw_count"] > 0
+
+
+@pytest.mark.parametrize("beacon_mode", BEACON_MODES)
+def test_each_route_has_a_read_within_the_first_timeout(output_directories: dict[str, Path], beacon_mode: str) -> None:
+    """The readers' timeouts grow, so they also reach the end of the log if a route is always slow."""
+    durations_s: dict[tuple[str, str], list[float]] = {}
+    for event in read_json_lines(output_directories[beacon_mode] / HISTORY_FILE_NAME):
+        if event["type"] in ("page", "status", "heights", "draws", "drand", "proof"):
+            route = event["node"].partition("/")[0], event["type"]
+            durations_s.setdefault(route, []).append(event["end"] - event["start"])
+    assert [route for route, values in durations_s.items() if min(values) > READ_TIMEOUT_S] == []
 
 
 def test_recorder_attaches_with_only_the_standard_library(tmp_path: Path) -> None:

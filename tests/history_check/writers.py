@@ -61,6 +61,8 @@ class Writers:
         self.end_position = self.draw_end_position = 0
         # Written by the status readers.
         self.next_draw_round = 0
+        # `newest_saved_time` of each gateway.
+        self.gateway_saved_times: defaultdict[Node, float] = defaultdict(float)
 
     def offer_load(self, is_stopped: threading.Event) -> None:
         """Creates an overdue request only when a thread can send it, because its draw round would expire in a queue."""
@@ -137,6 +139,8 @@ class Writers:
                 self.sampled_request_ids.add(request.request_id)
                 self.saved_requests.append(request)
             self.newest_saved_time = max(self.newest_saved_time, request.creation_time)
+            saved_time = max(self.gateway_saved_times[request.gateway], request.creation_time)
+            self.gateway_saved_times[request.gateway] = saved_time
 
     def send_attempt(self, request: Request, *, allow_late: bool) -> int:
         start, body = time.monotonic(), b'{"records":[%s]}' % b",".join(request.records)
