@@ -6,5 +6,6 @@
 - **Fix:** The supervisor also extrapolates the exit's time from each node's last answer before it. If that proves a step back, an attempt must follow the exit on both clocks.
   An attempt whose start is ahead of its node's clock never discards the exit, which covers a step before the first inspection.
 - **Cost:** After such a step, a write that the app loses within the step's size after its `final=true` counts as unchecked in `findings.json`.
+  The model tester `notaries` showed the same for a write 8 s after that request, if the clock steps back before the next inspection. That regression stays, since it gives no false finding.
   A step within the last inquiry's round trip, or before the first inspection, is not detected if the next answer is delayed by more than the step.
 - **Tests:** `test_clock_step_gives_abandoned_write` in `tests/regressions`; `step_back_of_the_clock_moves_no_attempt_after_the_exit`.

@@ -415,6 +415,24 @@ def test_timer_tick_hides_late_bet(start_run):
     assert run.finish_run()["finding_counts"] == {"bet_after_draw": 40}, "a late bet has no finding"
 
 
+@pytest.mark.open_bug("the late bet has passed", is_intermittent=True)
+def test_crash_hides_uncompared_bet(start_network):
+    """It passes if gateway 1 reads all draws before the SIGKILL."""
+    network = start_network('gateways = 2\nbeacon_mode = "on_demand"')
+    network.inject_fault("beacon_stall")
+    with open_connection(network.get_url(index=1)) as connection:
+        with pause_nodes(network, "gateways", [1]):
+            for key in [*map(str, range(60)), "table"]:
+                network.save_draw("spin", key=key)
+            time.sleep(MAX_ARRIVAL_ERROR_S)
+            connection.send(encode_write_request(network, [BET]))
+        read_receipts(connection, 1)
+        send_signal([network.get_pid(index=1)], signal.SIGKILL)
+    time.sleep(4)
+    findings = network.call_control("/v1/findings?final=true").require_body()
+    assert findings["finding_counts"] or findings["unchecked_request_count"], "the late bet has passed"
+
+
 def save_bet_after_waits(run, start_delay_s):
     """Waits for each `Retry-After`, and returns their sum."""
     headers, waits_s = run.build_headers("write_token") | {"Idempotency-Key": "bet"}, [start_delay_s]
