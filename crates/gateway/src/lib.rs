@@ -85,7 +85,12 @@ const MAX_DECODING_THREAD_COUNT: usize = 8;
 const MAX_UNOBSERVED_HEIGHT_COUNT: usize = 1 << 14;
 
 /// Returns only on a fatal error, or after SIGTERM.
-pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
+#[inline(never)]
+pub fn run_gateway(context: NodeContext) -> wildgate_node::RoleFuture {
+    Box::pin(serve_as_gateway(context))
+}
+
+async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
     let NodeContext { config, committee, http_listener, report, faults, recorder, .. } = context;
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     let (mut access, index_path) = (config.http_access.clone(), config.data_dir.join(INDEX_FILE_NAME));

@@ -1,7 +1,6 @@
 //! The contract between a supervisor and the processes that it starts.
 //!
-//! Each role exposes `async fn run_<role>(context: NodeContext) -> anyhow::Result<()>`, which returns
-//! only on a fatal error.
+//! Each role exposes `fn run_<role>(context: NodeContext) -> RoleFuture`, whose future ends only on a fatal error.
 
 mod app_recorder;
 pub mod data_dir;
@@ -50,6 +49,10 @@ pub use crate::request_fault::{
     RoundSelection, format_request_counter,
 };
 pub use crate::wall_clock::{get_confirmed_time_ms, get_unix_time_ms};
+
+/// An `async fn` is compiled in the crate that polls it, which would be the binary's, after all others. A boxed one is
+/// compiled in the crate that boxes it, provided that the boxing function is not inlined.
+pub type RoleFuture = std::pin::Pin<Box<dyn Future<Output = anyhow::Result<()>> + Send>>;
 
 pub struct NodeContext {
     pub config: NodeConfig,

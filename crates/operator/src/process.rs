@@ -147,7 +147,12 @@ impl EventLoop {
 }
 
 /// Runs the operator that `context` names. Returns only on a fatal error.
-pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
+#[inline(never)]
+pub fn run_operator(context: NodeContext) -> wildgate_node::RoleFuture {
+    Box::pin(serve_as_operator(context))
+}
+
+async fn serve_as_operator(context: NodeContext) -> anyhow::Result<()> {
     let NodeContext { config, committee, peer_listener, http_listener, faults, report, recorder, .. } =
         context;
     let Peer::Operator(index) = config.identity else {

@@ -86,7 +86,12 @@ fn send_to_launcher(message: &impl serde::Serialize) {
 }
 
 /// The body of the supervisor process. Requires a current-thread runtime on the main thread.
-pub async fn run_supervisor() -> Result<()> {
+#[inline(never)]
+pub fn run_supervisor() -> std::pin::Pin<Box<dyn Future<Output = Result<()>>>> {
+    Box::pin(serve_as_supervisor())
+}
+
+async fn serve_as_supervisor() -> Result<()> {
     let mut signals = StopSignals::new()?;
     let input = pipe::Receiver::from_owned_fd(rustix::io::dup(std::io::stdin())?)
         .context("standard input is not a launcher's pipe")?;

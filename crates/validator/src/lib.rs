@@ -87,7 +87,12 @@ impl Validator {
 }
 
 /// Returns only on a fatal error, such as a failed write to the log.
-pub async fn run_validator(context: NodeContext) -> anyhow::Result<()> {
+#[inline(never)]
+pub fn run_validator(context: NodeContext) -> wildgate_node::RoleFuture {
+    Box::pin(serve_as_validator(context))
+}
+
+async fn serve_as_validator(context: NodeContext) -> anyhow::Result<()> {
     let NodeContext { mut config, committee, peer_listener, http_listener, faults, report, recorder, .. } =
         context;
     let Peer::Validator(index) = config.identity else {
