@@ -18,6 +18,7 @@ mod observer;
 mod recent_map;
 mod settings;
 mod storm;
+mod summary;
 
 pub use crate::clocks::{ClockOffset, NodeClocks};
 pub use crate::finding::{Finding, FindingList, FindingName, MAX_FINDING_COUNT};
@@ -36,6 +37,7 @@ pub use crate::observer::{
 pub use crate::recent_map::RecentMap;
 pub use crate::settings::FindingSettings;
 pub use crate::storm::{AnsweredRequest, ExpectedAnswers};
+pub use crate::summary::{convert_leaf_hash, summarize_records};
 
 /// A hash of a record's canonical text, of a label or of an idempotency key.
 pub fn compute_fingerprint(bytes: &[u8]) -> u64 {
