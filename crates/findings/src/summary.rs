@@ -26,6 +26,7 @@ fn decode_label(label: &[u8]) -> SmolStr {
 pub fn summarize_records(
     records: &[Record],
     settings: &FindingSettings,
+    includes_text: bool,
     get_timing: impl Fn(Round) -> RoundTiming,
 ) -> Vec<RecordSummary> {
     let mut summaries = Vec::<RecordSummary>::with_capacity(records.len());
@@ -35,7 +36,8 @@ pub fn summarize_records(
         let kind = kind.unwrap_or_default();
         let needs_fields = record.get_draw_round().is_some() || !settings.scope.is_empty();
         let fields = needs_fields.then(|| RecordFields::parse_json(record.as_bytes()).ok()).flatten();
-        let has_text = text_kinds.len() < MAX_TEXT_COUNT
+        let has_text = includes_text
+            && text_kinds.len() < MAX_TEXT_COUNT
             && text_kinds.iter().filter(|other| **other == kind).count() < MAX_RECORD_COUNT;
         text_kinds.extend((has_text && records.len() > MAX_RECORD_COUNT).then(|| kind.clone()));
         let summarize_draw = |fields: &RecordFields| {

@@ -91,7 +91,8 @@ pub enum Event {
         height: u64,
         ready_rounds: Vec<u64>,
     },
-    /// For the last `age_us` and until the `GapEnd` with this `cause`, the node's requests may be missing. Gaps may overlap.
+    /// For the last `age_us` and until the `GapEnd` with this `cause`, the node's requests may be missing.
+    /// Only gaps with `UnreadBytes` nest, and a `Crash` ends those and a `Pause`.
     GapStart {
         cause: GapCause,
         age_us: u64,
@@ -151,6 +152,9 @@ pub struct Request {
     /// `Wildgate-Operation`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub operation: Option<SmolStr>,
+    /// `Wildgate-Client`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub client: Option<SmolStr>,
     /// `Last-Event-ID`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub last_event_id: Option<u64>,
@@ -169,7 +173,11 @@ pub struct Write {
     /// `seen_height` of `Wildgate-Call`: the highest height that the client had received before the call.
     #[serde(default, skip_serializing_if = "is_default")]
     pub seen_height: Option<u64>,
-    /// Empty if the body is malformed.
+    /// A pipelined write that was seen before its turn. It gets no `Response`, may be repeated, and is followed by
+    /// a further `Request` if it gets its turn.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_waiting: bool,
+    /// Empty if the body is malformed, or was refused unparsed.
     pub records: Vec<RecordSummary>,
 }
 
@@ -183,7 +191,7 @@ pub struct RecordSummary {
     /// Of the value at the first pointer of the setting `scope` that the record has.
     #[serde(default, skip_serializing_if = "is_default")]
     pub scope_hash: Option<Fingerprint>,
-    /// The canonical text, cut to 1,000 bytes. Only the first records of a write have it.
+    /// The canonical text, cut to 1,000 bytes. Only the first records of a write have it, and none under load.
     #[serde(default, skip_serializing_if = "is_default")]
     pub text: Option<String>,
     #[serde(default, skip_serializing_if = "is_default")]
