@@ -5,14 +5,16 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use serde::de::DeserializeOwned;
-use serde_json::Value;
+use serde_json::{Value, json};
 use wildgate_sdk::{Genesis, RecordProof, verify_record_proof};
 
 use crate::beacon::{submit_draw, wait_for_draw};
-use crate::harness::{TestNetwork, create_command, create_http_client, expect_success, get_json};
+use crate::harness::{TestNetwork, create_command, create_http_client, expect_success, get_json, wait_until};
 
-/// The fixtures of 0.1.0 and 0.2.0, named for their format versions, and that of 0.3.0.
-const RELEASES: [&str; 3] = ["version-1", "version-2", "release-0.3.0"];
+/// The fixtures of 0.1.0 and 0.2.0, named for their format versions, and those of 0.3.0 and 0.4.0.
+const RELEASES: [&str; 4] = ["version-1", "version-2", "release-0.3.0", "release-0.4.0"];
+/// One workload on two gateways, after `down` and after a SIGKILL of every process.
+const TWO_GATEWAY_FIXTURES: [&str; 2] = ["release-0.4.0/two-gateways", "release-0.4.0/killed"];
 
 fn get_fixture_path(release: &str, name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(release).join(name)
@@ -129,7 +131,7 @@ fn a_data_directory_resumes_without_the_gateway_copy() {
 
 #[test]
 fn a_data_directory_gives_the_same_export() {
-    for release in RELEASES {
+    for release in RELEASES.into_iter().chain(TWO_GATEWAY_FIXTURES) {
         let network = copy_network(release);
         let export_path = network.get_data_dir().join("export.jsonl");
         network.run_successfully(&["export", export_path.to_str().unwrap()]);
@@ -142,7 +144,7 @@ fn a_data_directory_gives_the_same_export() {
 
 #[test]
 fn an_export_passes_its_audit() {
-    for release in RELEASES {
+    for release in RELEASES.into_iter().chain(TWO_GATEWAY_FIXTURES) {
         let output =
             create_command(&["audit", "--json"]).arg(get_fixture_path(release, "export.jsonl")).output();
         expect_stored_totals(release, &expect_success(output.unwrap()));
@@ -208,4 +210,71 @@ fn a_batch_that_was_stored_as_placeholders_reads_whole() {
     }
     let proof = serde_json::from_value(network.get_json("/v1/proofs/8")).unwrap();
     verify_record_proof(&read_fixture(release, "data/genesis.json"), &proof).unwrap();
+}
+
+/// Repeats each stored write on the gateway that saved it.
+fn check_stored_receipts(network: &TestNetwork, writes: &Value) {
+    let gateways = network.read_descriptor().gateways;
+    for write in writes.as_array().unwrap() {
+        let (gateway, key) = (write["gateway"].as_u64().unwrap(), write["idempotency_key"].as_str().unwrap());
+        let request = create_http_client().post(format!("{}/v1/records", gateways[gateway as usize].url));
+        let request = request.header("Idempotency-Key", key).json(&json!({"records": write["records"]}));
+        let receipt: Value = request.send().unwrap().json().unwrap();
+        expect_superset(&receipt, &write["receipt"], &format!("{key} on gateway {gateway}: {receipt}"));
+    }
+}
+
+fn check_resumed_gateways(fixture: &str, network: &TestNetwork) {
+    const PENDING_DRAW_INDEX: usize = 6;
+    let responses: Value = read_fixture(fixture, "responses.json");
+    let stored_draws = responses["draws"].as_array().unwrap();
+    network.run_successfully(&["up", "--detach"]);
+    network.wait_until_settled();
+    let descriptor = network.read_descriptor();
+    for node in descriptor.gateways.iter().chain(&descriptor.validators) {
+        wait_until("the node serves every stored record", || {
+            get_json(&format!("{}/v1/status", node.url))["record_count"] == 19
+        });
+        for (name, expected) in [
+            ("records", responses["records"].clone()),
+            ("heights", responses["heights"].clone()),
+            ("draws", Value::from(&stored_draws[..PENDING_DRAW_INDEX])),
+        ] {
+            expect_superset(&get_json(&format!("{}/v1/{name}?limit=1000", node.url))[name], &expected, name);
+        }
+    }
+    check_stored_receipts(network, &responses["writes"]);
+    let pending_path = format!("/v1/draws/{}", stored_draws[PENDING_DRAW_INDEX]["position"]);
+    assert_eq!(wait_for_draw(network, &pending_path)["late"], false);
+    assert_eq!(network.submit_bet("new")["first_position"], 19);
+
+    let round = network.get_json("/v1/status")["next_draw_round"].clone();
+    let draw = json!({"id": "new", "round": round, "type": "shuffle", "size": 52, "count": 5});
+    let request = create_http_client().post(descriptor.gateway_url + "/v1/records?allow_late=true");
+    let record = json!({"kind": "card_draw", "key": "table/12", "data": {}, "draw": draw});
+    request.json(&json!({"records": [record]})).send().unwrap().error_for_status().unwrap();
+    assert_eq!(wait_for_draw(network, "/v1/draws/20")["outcome"], json!([1, 2, 3, 4, 5]));
+
+    network.run_successfully(&["down"]);
+    let report: Value = serde_json::from_str(&network.run_successfully(&["audit", "--json"])).unwrap();
+    assert_eq!(report["record_count"], 21);
+    expect_superset(&report["draws"]["late"], &responses["audit"]["draws"]["late"], "late draws");
+}
+
+#[test]
+fn two_gateways_keep_their_receipts_flags_and_instructions() {
+    for fixture in TWO_GATEWAY_FIXTURES {
+        let network = copy_network(fixture);
+        expect_stored_totals(fixture, &network.run_successfully(&["audit", "--json"]));
+        check_resumed_gateways(fixture, &network);
+    }
+}
+
+#[test]
+fn two_gateways_keep_their_receipts_without_their_directories() {
+    for fixture in TWO_GATEWAY_FIXTURES {
+        let network = copy_network(fixture);
+        fs::remove_dir_all(network.get_data_dir().join("gateways")).unwrap();
+        check_resumed_gateways(fixture, &network);
+    }
 }
