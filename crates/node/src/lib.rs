@@ -3,6 +3,7 @@
 //! Each role exposes `fn run_<role>(context: NodeContext) -> RoleFuture`, whose future ends only on a fatal error.
 
 mod app_recorder;
+pub mod boot_id;
 pub mod data_dir;
 pub mod heap;
 mod host_resolver;
