@@ -11,6 +11,7 @@ use wildgate_beacon::DrandRound;
 use wildgate_types::{Genesis, Height, Position, Round};
 
 use crate::endpoint::HttpEndpoint;
+use crate::gateways::GatewayPool;
 use crate::retry::Deadline;
 use crate::write::UnresolvedRounds;
 use crate::{Error, RecordStream, SavedRecord};
@@ -47,6 +48,27 @@ impl Client {
             unresolved_rounds: UnresolvedRounds::default(),
             filter_query: Arc::default(),
         })
+    }
+
+    /// When the client's URL fails, it retries on `urls`, which must be gateways of the same network.
+    pub fn with_gateway_urls(mut self, urls: &[impl AsRef<str>]) -> Result<Self, Error> {
+        self.endpoint.pool = GatewayPool::new(self.get_url(), urls.iter().map(AsRef::as_ref))?.into();
+        Ok(self)
+    }
+
+    /// A fault's `client` selects the requests of the clients with this name.
+    #[must_use]
+    pub fn with_name(mut self, name: &str) -> Self {
+        self.endpoint.client_name = Some(name.into());
+        self
+    }
+
+    /// A client whose calls the findings take for one write or draw, and its lookups.
+    #[must_use]
+    pub fn select_operation(&self, operation: &str) -> Self {
+        let mut client = self.clone();
+        client.endpoint.operation = Some(operation.into());
+        client
     }
 
     /// With the `instance_id` of `network.json`, any other network at the URL refuses the client.
@@ -93,8 +115,9 @@ impl Client {
         Ok(Self { endpoint: self.endpoint.create_independent()?, ..self.clone() })
     }
 
+    /// The URL that the next attempt uses.
     pub fn get_url(&self) -> &str {
-        &self.endpoint.url
+        &self.endpoint.pool.get_current().url
     }
 
     async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
@@ -164,6 +187,6 @@ impl Client {
     }
 
     pub async fn get_status(&self) -> Result<Status, Error> {
-        self.get_json("/v1/status").await
+        self.endpoint.get_status(self.endpoint.create_deadline()).await
     }
 }

@@ -1,4 +1,4 @@
-//! HTTP requests to one server.
+//! HTTP requests to one server, or to whichever of a network's gateways answers.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -6,12 +6,13 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use reqwest::{Method, RequestBuilder, Response, header};
 use serde::de::DeserializeOwned;
-use wildgate_api::Problem;
+use wildgate_api::{Problem, Status};
 use wildgate_findings::{INTERNAL_USER_AGENT, SDK_USER_AGENT};
 use wildgate_node::INSTANCE_HEADER;
 use wildgate_node::build_http_client;
 
 use crate::Error;
+use crate::gateways::{GatewayPool, Server};
 use crate::retry::{DEFAULT_RETRY_TIMEOUT, Deadline, retry_request};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -21,9 +22,11 @@ const READ_TIMEOUT: Duration = Duration::from_secs(40);
 #[derive(Clone)]
 pub(crate) struct HttpEndpoint {
     http: reqwest::Client,
-    pub url: Arc<str>,
+    pub pool: Arc<GatewayPool>,
     pub token: Option<Arc<str>>,
     pub instance_id: Option<Arc<str>>,
+    pub client_name: Option<Arc<str>>,
+    pub operation: Option<Arc<str>>,
     pub retry_timeout: Duration,
     /// Whether the requests are not the app's.
     pub is_internal: bool,
@@ -35,14 +38,13 @@ fn create_http_client() -> reqwest::Result<reqwest::Client> {
 
 impl HttpEndpoint {
     pub fn new(url: &str) -> Result<Self, Error> {
-        if !reqwest::Url::parse(url).is_ok_and(|url| url.scheme() == "http" || url.scheme() == "https") {
-            return Err(Error::Url(url.to_owned()));
-        }
         Ok(Self {
             http: create_http_client()?,
-            url: url.trim_end_matches('/').into(),
+            pool: GatewayPool::new(url, std::iter::empty())?.into(),
             token: None,
             instance_id: None,
+            client_name: None,
+            operation: None,
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
             is_internal: false,
         })
@@ -56,22 +58,54 @@ impl HttpEndpoint {
         Deadline::new(self.retry_timeout)
     }
 
-    pub fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
-        let mut request = self.http.request(method, format!("{}{path}", self.url));
+    pub fn build_request(&self, server: &Server, method: Method, path: &str) -> RequestBuilder {
+        let mut request = self.http.request(method, format!("{}{path}", server.url));
         if let Some(token) = &self.token {
             request = request.bearer_auth(token.trim());
         }
         request = request
             .header(header::USER_AGENT, if self.is_internal { INTERNAL_USER_AGENT } else { SDK_USER_AGENT });
-        if let Some(instance_id) = &self.instance_id {
-            request = request.header(INSTANCE_HEADER, &**instance_id);
+        for (name, value) in [
+            (INSTANCE_HEADER, &self.instance_id),
+            ("wildgate-client", &self.client_name),
+            ("wildgate-operation", &self.operation),
+        ] {
+            if let Some(value) = value {
+                request = request.header(name, value.as_bytes());
+            }
         }
         request
     }
 
+    /// One attempt. It fails if `server` lacks a height that another has shown, so that a client reads its own writes.
+    pub async fn send_read(&self, server: &Server, path: &str) -> Result<Response, Error> {
+        let seen_height = self.pool.get_seen_height();
+        if server.get_height() < seen_height {
+            // Unlike `/v1/status`, no request fault selects this route.
+            let status: Status = fetch_json(self.build_request(server, Method::GET, "/readyz")).await?;
+            server.record_height(status.committed_height);
+        }
+        let height = server.get_height();
+        if height < seen_height {
+            let detail = format!("{} is at height {height}; expected at least {seen_height}", server.url);
+            return Err(Problem::create_unavailable(detail).with_retry_after(0).into());
+        }
+        send_request(self.build_request(server, Method::GET, path)).await
+    }
+
+    pub async fn get_status(&self, deadline: Deadline) -> Result<Status, Error> {
+        retry_request(&self.pool, deadline, |server| async {
+            let status: Status =
+                serde_json::from_slice(&self.send_read(server, "/v1/status").await?.bytes().await?)?;
+            server.record_height(status.committed_height);
+            Ok(status)
+        })
+        .await
+    }
+
     pub async fn get_bytes(&self, path: &str, deadline: Deadline) -> Result<Bytes, Error> {
-        retry_request(&self.url, deadline, || async {
-            Ok(send_request(self.build_request(Method::GET, path)).await?.bytes().await?)
+        retry_request(&self.pool, deadline, |server| async {
+            Ok(self.send_read(server, path).await?.bytes().await?)
         })
         .await
     }

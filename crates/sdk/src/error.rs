@@ -39,7 +39,8 @@ pub enum Error {
     #[error("{}{}", describe_attempts(url, *timeout, write.is_some(), source), describe_write(write.as_ref()))]
     RetryTimeout { url: String, timeout: Duration, write: Option<WriteIdentity>, source: Box<Error> },
     /// `submit_in_batches` saved its first `saved_count` records. See [`Error::get_unresolved_write`] for the others.
-    #[error("only the first {saved_count} records have a receipt")]
+    /// The count is a lower bound: an earlier call with the same key and other records may have saved more.
+    #[error("at least the first {saved_count} records are saved")]
     PartialWrite { receipts: Vec<Receipt>, saved_count: usize, source: Box<Error> },
     /// The `source` of a `RetryTimeout`.
     #[error("the receipt has record_count {0}, which is not that of the request")]

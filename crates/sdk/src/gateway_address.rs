@@ -15,7 +15,7 @@ use crate::{Error, Status};
 const PROBE_TIMEOUT: Duration = Duration::from_secs(6);
 
 fn build_probe(endpoint: &HttpEndpoint, path: &str) -> RequestBuilder {
-    endpoint.build_request(Method::GET, path).timeout(PROBE_TIMEOUT)
+    endpoint.build_request(endpoint.pool.get_current(), Method::GET, path).timeout(PROBE_TIMEOUT)
 }
 
 async fn probe_gateway(gateway: &HttpEndpoint, network_id: Digest) -> Result<(), Error> {
@@ -52,7 +52,7 @@ pub async fn locate_gateway(
             let message = format!(
                 "the network's gateway is not at {}; if its port is published under another number, \
                  set WILDGATE_URL to that address",
-                gateway.url
+                descriptor.gateway_url
             );
             Err(anyhow::Error::from(error).context(message).into())
         }

@@ -5,6 +5,7 @@ mod client;
 mod endpoint;
 mod error;
 mod gateway_address;
+mod gateways;
 mod network;
 mod record;
 mod retry;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::Error;
+use crate::gateways::{GatewayPool, Server};
 
 pub(crate) const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 pub(crate) const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -23,8 +24,12 @@ impl Deadline {
         Self { start_time: Instant::now(), timeout }
     }
 
+    pub fn get_elapsed(&self) -> Duration {
+        self.start_time.elapsed()
+    }
+
     pub fn get_remaining(&self) -> Duration {
-        self.timeout.saturating_sub(self.start_time.elapsed())
+        self.timeout.saturating_sub(self.get_elapsed())
     }
 
     pub fn create_error(&self, url: &str, source: Error) -> Error {
@@ -33,31 +38,48 @@ impl Deadline {
 }
 
 /// Repeats `send_attempt`, which must be idempotent, until it succeeds, is refused, or `deadline` has passed.
-pub(crate) async fn retry_request<T, F>(
-    url: &str,
+/// It waits only after an attempt has failed on every server.
+pub(crate) async fn retry_request<'a, T, F>(
+    pool: &'a GatewayPool,
     deadline: Deadline,
-    mut send_attempt: impl FnMut() -> F,
+    mut send_attempt: impl FnMut(&'a Server) -> F,
 ) -> Result<T, Error>
 where
     F: Future<Output = Result<T, Error>>,
 {
     let (mut backoff, mut attempt_timeout) = (FIRST_RETRY_DELAY, FIRST_ATTEMPT_TIMEOUT);
     loop {
-        let timeout = attempt_timeout.min(deadline.get_remaining());
-        let error = match tokio::time::timeout(timeout, send_attempt()).await {
-            Ok(Err(error)) if error.is_retryable() => error,
-            Ok(result) => return result,
-            Err(_) => {
-                attempt_timeout *= 2;
-                Error::AttemptTimeout(timeout)
+        // Jitter keeps the clients of a restarted gateway from returning all at once.
+        let mut delay = backoff.mul_f64(rand::random_range(0.5..=1.0));
+        let (mut index, mut untried_count) = (pool.get_current_index(), pool.servers.len());
+        let mut has_timeout = false;
+        let error = loop {
+            let timeout = attempt_timeout.min(deadline.get_remaining());
+            let error = match tokio::time::timeout(timeout, send_attempt(&pool.servers[index])).await {
+                Ok(Err(error)) if error.is_retryable() => error,
+                Ok(result) => return result,
+                Err(_) => {
+                    has_timeout = true;
+                    Error::AttemptTimeout(timeout)
+                }
+            };
+            delay = delay.max(error.get_retry_after());
+            // All gateways share one queue for keyed writes, so a 429 is no reason to change.
+            if matches!(error.get_status(), Some(408 | 429)) {
+                break error;
+            }
+            (index, untried_count) = (pool.fail_over(index), untried_count - 1);
+            if untried_count == 0 || deadline.get_remaining().is_zero() {
+                break error;
             }
         };
-        // Jitter keeps the clients of a restarted gateway from returning all at once.
-        let delay = backoff.mul_f64(rand::random_range(0.5..=1.0)).max(error.get_retry_after());
         tokio::time::sleep(delay.min(deadline.get_remaining())).await;
         if deadline.get_remaining().is_zero() {
-            return Err(deadline.create_error(url, error));
+            return Err(deadline.create_error(&pool.get_current().url, error));
         }
         backoff = MAX_RETRY_DELAY.min(backoff * 2);
+        if has_timeout {
+            attempt_timeout *= 2;
+        }
     }
 }

@@ -4,12 +4,12 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use reqwest::{Method, Response};
+use reqwest::Response;
 use sse_core::{SseDecoder, SseEvent};
 use wildgate_types::Position;
 use wildgate_types::limits::MAX_RECORD_BYTES;
 
-use crate::endpoint::{HttpEndpoint, send_request};
+use crate::endpoint::HttpEndpoint;
 use crate::retry::{FIRST_RETRY_DELAY, retry_request};
 use crate::{Error, SavedRecord};
 
@@ -21,6 +21,8 @@ pub struct RecordStream {
     next_position: Position,
     filter_query: Arc<str>,
     response: Option<Response>,
+    /// Of the server that sends `response`.
+    server_index: usize,
     decoder: SseDecoder,
     chunk: Bytes,
 }
@@ -28,7 +30,15 @@ pub struct RecordStream {
 impl RecordStream {
     pub(crate) fn new(endpoint: HttpEndpoint, from: Position, filter_query: Arc<str>) -> Self {
         let decoder = SseDecoder::with_limit(MAX_EVENT_BYTES);
-        Self { endpoint, next_position: from, filter_query, response: None, decoder, chunk: Bytes::new() }
+        Self {
+            endpoint,
+            next_position: from,
+            filter_query,
+            response: None,
+            server_index: 0,
+            decoder,
+            chunk: Bytes::new(),
+        }
     }
 
     /// Where a later `follow_records` continues.
@@ -57,6 +67,7 @@ impl RecordStream {
                 return Err(Error::StreamGap { actual: record.position, expected: self.next_position });
             }
             self.next_position = record.position.get_next();
+            self.endpoint.pool.servers[self.server_index].record_height(record.height);
             return Ok(Some(record));
         }
         Ok(None)
@@ -68,8 +79,12 @@ impl RecordStream {
                 &self.endpoint,
                 format!("/v1/records/stream?from={}{}", self.next_position, self.filter_query),
             );
-            let connect = || send_request(endpoint.build_request(Method::GET, &path));
-            self.response = Some(retry_request(&endpoint.url, endpoint.create_deadline(), connect).await?);
+            let (response, server_index) =
+                retry_request(&endpoint.pool, endpoint.create_deadline(), |server| async {
+                    Ok((endpoint.send_read(server, &path).await?, server.index))
+                })
+                .await?;
+            (self.response, self.server_index) = (Some(response), server_index);
             return Ok(());
         };
         if let Ok(Some(chunk)) = response.chunk().await {

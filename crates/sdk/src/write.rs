@@ -9,13 +9,14 @@ use anyhow::Context;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use reqwest::{Method, StatusCode, header};
-use wildgate_api::{IDEMPOTENCY_KEY_HEADER, Problem, ProblemCode, Receipt, Status};
+use wildgate_api::{IDEMPOTENCY_KEY_HEADER, Problem, ProblemCode, Receipt};
 use wildgate_beacon::{DrawKind, DrawRequest};
 use wildgate_types::limits::{MAX_IDEMPOTENCY_KEY_BYTES, MAX_REQUEST_BYTES};
-use wildgate_types::{Position, Round, hash_parts};
+use wildgate_types::{Height, Position, Round, hash_parts};
 
 use crate::client::RecordPage;
 use crate::endpoint::fetch_json;
+use crate::gateways::Server;
 use crate::retry::{Deadline, FIRST_RETRY_DELAY, retry_request};
 use crate::{Client, Error, Record, build_request_body};
 
@@ -70,6 +71,14 @@ pub enum KeyHistory {
     Unknown,
     /// An earlier attempt got no result. A draw whose round is due is saved as `late`.
     Unresolved,
+}
+
+/// What all attempts of one call of the app share.
+#[derive(Clone, Copy)]
+struct Call {
+    deadline: Deadline,
+    /// The highest height that the client had received before the call; `None` if it repeats an earlier call.
+    seen_height: Option<Height>,
 }
 
 struct Write<'a> {
@@ -155,8 +164,7 @@ impl Client {
         key_history: KeyHistory,
         records: &[Record],
     ) -> Result<Receipt, Error> {
-        self.submit_write(&Write::encode_records(key, key_history, records)?, self.endpoint.create_deadline())
-            .await
+        self.submit_write(&Write::encode_records(key, key_history, records)?).await
     }
 
     /// Saves any number of records in order, in requests of up to 4 MiB. Returns their receipts.
@@ -224,19 +232,18 @@ impl Client {
         key_history: KeyHistory,
         records: &[impl AsRef<[u8]>],
     ) -> Result<Receipt, Error> {
-        self.submit_write(&Write::from_records(key, key_history, records)?, self.endpoint.create_deadline())
-            .await
+        self.submit_write(&Write::from_records(key, key_history, records)?).await
     }
 
     /// Submits a body from [`crate::build_request_body`].
     pub async fn submit_body(&self, key: &str, body: Bytes) -> Result<Receipt, Error> {
-        self.submit_write(&Write::from_body(key, KeyHistory::Unknown, body)?, self.endpoint.create_deadline())
-            .await
+        self.submit_write(&Write::from_body(key, KeyHistory::Unknown, body)?).await
     }
 
     /// One attempt, for a caller with its own retry policy; see [`Error::is_retryable`].
     pub async fn submit_body_once(&self, key: &str, body: Bytes) -> Result<Receipt, Error> {
-        self.send_attempt(&Write::from_body(key, KeyHistory::Unknown, body)?).await
+        let (write, call) = (Write::from_body(key, KeyHistory::Unknown, body)?, self.start_call(true));
+        self.send_attempt(self.endpoint.pool.get_current(), &write, call).await
     }
 
     /// Saves `record` as a draw on the next beacon round that is not due, and returns its position.
@@ -266,8 +273,9 @@ impl Client {
         identity: &WriteIdentity,
         mut on_round: impl FnMut(Round) -> F,
     ) -> Result<Position, Error> {
-        let (key, deadline) = (identity.idempotency_key.as_str(), self.endpoint.create_deadline());
+        let key = identity.idempotency_key.as_str();
         let mut earlier_round = identity.round.or_else(|| *self.unresolved_rounds.lock().get(key)?);
+        let call @ Call { deadline, .. } = self.start_call(earlier_round.is_some());
         let mut records =
             [Record { draw: Some(DrawRequest { id: id.into(), round: Round(0), kind, count }), ..record }];
         let (mut refused_round, mut previous_duration) = (None, Duration::ZERO);
@@ -278,8 +286,7 @@ impl Client {
             let round = match earlier_round {
                 Some(round) => round,
                 None => {
-                    let status: Status =
-                        self.endpoint.get_json("/v1/status", deadline).await.map_err(add_write)?;
+                    let status = self.endpoint.get_status(deadline).await.map_err(add_write)?;
                     on_round(status.next_draw_round).await?;
                     status.next_draw_round
                 }
@@ -291,7 +298,7 @@ impl Client {
                 if earlier_round.is_some() { KeyHistory::Unresolved } else { KeyHistory::Unknown };
             let write = Write::encode_records(key, key_history, &records)?;
             let write = Write { draw_round: Some(round), ..write };
-            let problem = match self.submit_write(&write, deadline).await {
+            let problem = match self.retry_write(&write, call).await {
                 // After `round_due` no attempt is saved, so a later round does not repeat a draw.
                 Err(Error::Problem(problem))
                     if matches!(
@@ -348,8 +355,18 @@ impl Client {
         Ok(record.draw.as_ref().map(|draw| draw.round))
     }
 
-    async fn submit_write(&self, write: &Write<'_>, deadline: Deadline) -> Result<Receipt, Error> {
-        retry_request(self.get_url(), deadline, || self.send_attempt(write)).await.map_err(|error| {
+    fn start_call(&self, is_resend: bool) -> Call {
+        let seen_height = (!is_resend).then(|| self.endpoint.pool.get_seen_height());
+        Call { deadline: self.endpoint.create_deadline(), seen_height }
+    }
+
+    async fn submit_write(&self, write: &Write<'_>) -> Result<Receipt, Error> {
+        self.retry_write(write, self.start_call(self.is_resend(write))).await
+    }
+
+    async fn retry_write(&self, write: &Write<'_>, call: Call) -> Result<Receipt, Error> {
+        let send_attempt = |server| self.send_attempt(server, write, call);
+        retry_request(&self.endpoint.pool, call.deadline, send_attempt).await.map_err(|error| {
             let is_resend = self.is_resend(write);
             let may_be_saved = is_resend || write.key_history != KeyHistory::Unused;
             if matches!(error, Error::RetryTimeout { .. }) || (may_be_saved && !error.is_content_refused()) {
@@ -366,12 +383,18 @@ impl Client {
         write.key_history == KeyHistory::Unresolved || write.is_unresolved.load(Ordering::Relaxed)
     }
 
-    async fn send_attempt(&self, write: &Write<'_>) -> Result<Receipt, Error> {
+    async fn send_attempt(&self, server: &Server, write: &Write<'_>, call: Call) -> Result<Receipt, Error> {
         let key = write.key;
         let path = if self.is_resend(write) { "/v1/records?allow_late=true" } else { "/v1/records" };
         let guard = AttemptGuard { write, unresolved_rounds: &self.unresolved_rounds };
-        let request =
-            self.endpoint.build_request(Method::POST, path).header(IDEMPOTENCY_KEY_HEADER, key.as_bytes());
+        let mut request = self
+            .endpoint
+            .build_request(server, Method::POST, path)
+            .header(IDEMPOTENCY_KEY_HEADER, key.as_bytes());
+        if let Some(seen_height) = call.seen_height {
+            let age_ms = call.deadline.get_elapsed().as_millis();
+            request = request.header("wildgate-call", format!("age_ms={age_ms}, seen_height={seen_height}"));
+        }
         let result =
             fetch_json(request.header(header::CONTENT_TYPE, "application/json").body(write.body.clone()))
                 .await
@@ -379,7 +402,8 @@ impl Client {
         if !result.as_ref().is_err_and(Error::is_outcome_unknown) {
             std::mem::forget(guard);
         }
-        if result.is_ok() {
+        if let Ok(receipt) = &result {
+            server.record_height(receipt.height);
             self.unresolved_rounds.lock().remove(key);
         }
         result

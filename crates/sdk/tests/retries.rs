@@ -72,8 +72,75 @@ async fn a_resend_is_the_same_request_and_allows_late_only_after_an_unknown_resu
             assert!(requests[0].contains(text), "{requests:?}");
         }
         let path = if is_unknown { "/v1/records?allow_late=true" } else { "/v1/records" };
-        assert_eq!(requests[1], requests[0].replace("/v1/records", path), "after {response:?}");
+        let [first_age_ms, second_age_ms] =
+            [0, 1].map(|index| parse_call_field(&requests[index], "age_ms=").unwrap());
+        assert!(second_age_ms >= first_age_ms + 20);
+        let expected = requests[0]
+            .replace("/v1/records", path)
+            .replace(&format!("age_ms={first_age_ms}"), &format!("age_ms={second_age_ms}"));
+        assert_eq!(requests[1], expected, "after {response:?}");
     }
+}
+
+fn parse_call_field(request: &str, prefix: &str) -> Option<u64> {
+    request.split_once(prefix)?.1.split([',', '\r']).next()?.parse().ok()
+}
+
+async fn serve_gateways(first: &[&str], second: &[&str]) -> (Client, [JoinHandle<Vec<String>>; 2]) {
+    let ((client, first), (other, second)) = (serve_responses(first).await, serve_responses(second).await);
+    let urls = [format!("{}/", client.get_url()), other.get_url().to_owned()];
+    (client.with_gateway_urls(&urls).unwrap().with_retry_timeout(Duration::from_secs(30)), [first, second])
+}
+
+#[tokio::test]
+async fn a_write_fails_over_at_once_and_later_calls_stay() {
+    for failure in [CLOSE, "503 Unavailable\r\nRetry-After: 60\r\n\r\n", "504 Timeout\r\n\r\n"] {
+        let (client, [_, second]) =
+            serve_gateways(&[failure, "400 Wrong\r\n\r\n"], &[RECEIPT, RECEIPT]).await;
+        for key in ["first", "second"] {
+            client.submit_records_with_key(key, &[create_bet()]).await.unwrap();
+        }
+        assert!(second.await.unwrap()[0].contains("idempotency-key: first"));
+    }
+}
+
+#[tokio::test]
+async fn a_client_obeys_retry_after_once_all_gateways_have_failed() {
+    let (client, [first, _]) =
+        serve_gateways(&["503 Unavailable\r\nRetry-After: 1\r\n\r\n", RECEIPT], &[CLOSE]).await;
+    client.submit_records(&[create_bet()]).await.unwrap();
+    assert!(parse_call_field(&first.await.unwrap()[1], "age_ms=") >= Some(1_000));
+}
+
+#[tokio::test]
+async fn a_read_after_a_failover_waits_for_the_height_of_the_receipt() {
+    let create_status = |height: u64| {
+        create_status(3).replace("\"committed_height\":1", &format!("\"committed_height\":{height}"))
+    };
+    let responses = [&create_status(1), &create_status(2), "200 OK\r\n\r\n{\"records\": []}"];
+    let (client, [_, second]) = serve_gateways(&[RECEIPT, CLOSE, CLOSE], &responses).await;
+    client.submit_records(&[create_bet()]).await.unwrap();
+    client.read_records(Position(5), 1).await.unwrap();
+    let requests = second.await.unwrap();
+    assert_eq!(
+        requests.iter().map(|request| request.starts_with("GET /readyz")).collect::<Vec<_>>(),
+        [true, true, false]
+    );
+}
+
+#[tokio::test]
+async fn headers_name_the_client_the_operation_and_the_height_before_the_call() {
+    let (client, requests) = serve_responses(&[RECEIPT; 3]).await;
+    let client = client.with_name("dealer");
+    client.submit_records(&[create_bet()]).await.unwrap();
+    client.select_operation("bet-1").submit_records(&[create_bet()]).await.unwrap();
+    client.resend_records("key", &[create_bet()]).await.unwrap();
+    let describe_request = |request: &String| {
+        assert!(request.contains("wildgate-client: dealer"));
+        (parse_call_field(request, "seen_height="), request.contains("wildgate-operation: bet-1"))
+    };
+    let descriptions: Vec<_> = requests.await.unwrap().iter().map(describe_request).collect();
+    assert_eq!(descriptions, [(Some(0), false), (Some(2), true), (None, false)]);
 }
 
 #[tokio::test]

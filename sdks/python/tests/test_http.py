@@ -5,6 +5,7 @@ import io
 import json
 import pickle
 import random
+import re
 import socket
 import threading
 import time
@@ -32,12 +33,16 @@ class Request(NamedTuple):
     body: bytes
 
 
+def parse_call_header(request: Request) -> dict[str, int]:
+    return {name: int(value) for name, value in re.findall(r"(\w+)=(\d+)", request.headers["Wildgate-Call"])}
+
+
 def create_status(next_draw_round: int) -> str:
     return f'200 OK\r\n\r\n{{"next_draw_round": {next_draw_round}}}'
 
 
 @contextmanager
-def serve_responses(*responses: str, **client_options: Any) -> Iterator[tuple[Client, list[Request]]]:
+def serve_gateway(*responses: str) -> Iterator[tuple[str, list[Request]]]:
     """Each response is the text after `HTTP/1.0 `. All of them must be requested."""
     requests: list[Request] = []
 
@@ -57,10 +62,16 @@ def serve_responses(*responses: str, **client_options: Any) -> Iterator[tuple[Cl
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         try:
-            yield Client(f"http://127.0.0.1:{server.server_port}", **client_options), requests
+            yield f"http://127.0.0.1:{server.server_port}", requests
         finally:
             server.shutdown()
     assert len(requests) == len(responses)
+
+
+@contextmanager
+def serve_responses(*responses: str, **client_options: Any) -> Iterator[tuple[Client, list[Request]]]:
+    with serve_gateway(*responses) as (url, requests):
+        yield Client(url, **client_options), requests
 
 
 @pytest.mark.parametrize(
@@ -84,9 +95,53 @@ def test_resend_is_the_same_request_and_allows_late_only_after_an_unknown_result
         assert client.submit_records([BET])["first_position"] == 5
     first, second = requests
     assert (first.path, second.path) == ("/v1/records", "/v1/records?allow_late=true" if is_unknown else "/v1/records")
+    first_age_ms, second_age_ms = (parse_call_header(request)["age_ms"] for request in requests)
+    assert second_age_ms >= first_age_ms + 20
+    del first.headers["Wildgate-Call"], second.headers["Wildgate-Call"]
     assert (first.headers, first.body) == (second.headers, second.body)
     assert first.headers.items() >= {("Authorization", "Bearer write"), ("Wildgate-Instance", "7")}
     assert first.headers["Idempotency-Key"]
+
+
+@pytest.mark.parametrize("failure", [CLOSE, "503 Unavailable\r\nRetry-After: 60\r\n\r\n", "504 Timeout\r\n\r\n"])
+def test_write_fails_over_at_once_and_later_calls_stay(failure: str) -> None:
+    with serve_gateway(failure) as (first_url, first), serve_gateway(RECEIPT, RECEIPT) as (second_url, second):
+        client = Client(first_url, gateway_urls=[first_url + "/", second_url], timeout_s=30)
+        assert client.submit_records([BET]) == client.submit_records([BET])
+    assert first[0].headers["Idempotency-Key"] == second[0].headers["Idempotency-Key"]
+
+
+def test_client_obeys_retry_after_once_all_gateways_have_failed() -> None:
+    refusal = "503 Unavailable\r\nRetry-After: 1\r\n\r\n"
+    with serve_gateway(refusal, RECEIPT) as (first_url, first), serve_gateway(CLOSE) as (second_url, _):
+        Client(first_url, gateway_urls=[second_url]).submit_records([BET])
+    assert parse_call_header(first[1])["age_ms"] >= 1000
+
+
+def test_read_after_failover_waits_for_the_height_of_the_receipt() -> None:
+    behind, current = (f'200 OK\r\n\r\n{{"committed_height": {height}}}' for height in (1, 2))
+    with (
+        serve_gateway(RECEIPT, CLOSE, CLOSE) as (first_url, _),
+        serve_gateway(behind, current, '200 OK\r\n\r\n{"position": 5}') as (second_url, second),
+    ):
+        client = Client(first_url, gateway_urls=[second_url])
+        assert client.get_draw(client.submit_records([BET])["first_position"])["position"] == 5
+    assert [request.path for request in second] == ["/readyz", "/readyz", "/v1/draws/5"]
+
+
+def test_headers_name_the_client_the_operation_and_the_height_before_the_call() -> None:
+    responses = RECEIPT, RECEIPT, RECEIPT, '200 OK\r\n\r\n{"records": []}'
+    with serve_responses(*responses, name="dealer") as (client, requests):
+        client.submit_records([BET])
+        client.submit_records([BET], operation="bet-1")
+        client.submit_records([BET], allow_late=True)
+        assert not list(client.read_records(operation="bet-1"))
+        with pytest.raises(ValueError, match="operation="):
+            client.submit_records([BET], operation="bet\n")
+    assert [parse_call_header(request)["seen_height"] for request in requests[:2]] == [0, 2]
+    assert "Wildgate-Call" not in requests[2].headers
+    assert [request.headers.get("Wildgate-Operation") for request in requests] == [None, "bet-1", None, "bet-1"]
+    assert {request.headers["Wildgate-Client"] for request in requests} == {"dealer"}
 
 
 def test_retry_after_may_be_a_date() -> None:

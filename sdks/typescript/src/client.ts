@@ -9,7 +9,8 @@ import { TextDecoder } from "node:util";
 import { createParser } from "eventsource-parser";
 
 import { TimeoutError } from "./errors.js";
-import { Endpoint } from "./http.js";
+import { GatewayPool } from "./gateways.js";
+import { buildOperationHeader, Endpoint } from "./http.js";
 import { parseJson } from "./json.js";
 import type {
   BeaconRound,
@@ -24,7 +25,7 @@ import type {
   SavedRecord,
   Status,
 } from "./model.js";
-import { Deadline, DEFAULT_TIMEOUT_MS, FIRST_RETRY_DELAY_MS, retryRequest } from "./retry.js";
+import { Deadline, DEFAULT_TIMEOUT_MS, FIRST_RETRY_DELAY_MS } from "./retry.js";
 import { noteKey } from "./test-keys.js";
 import { type DrawOptions, encodeRecord, type WriteOptions, Writer } from "./writer.js";
 
@@ -41,12 +42,21 @@ export interface ClientOptions {
   timeoutMs?: number;
   /** With the `instance_id` of `network.json`, any other network at the URL refuses the client. */
   instanceId?: string;
+  /** The gateways of the same network on which the client retries when the URL fails. */
+  gatewayUrls?: readonly string[];
+  /** A fault's `client` selects the requests of the clients with this name. */
+  name?: string;
 }
 
 /** Selects the records with exactly this `key` and `kind`. */
 export interface RecordFilter {
   key?: string;
   kind?: string;
+}
+
+export interface ReadOptions extends RecordFilter {
+  /** Tells the findings that this read looks up the write or draw with that `operation`. */
+  operation?: string;
 }
 
 function formatFilter({ key, kind }: RecordFilter): string {
@@ -71,25 +81,28 @@ async function* readEvents(response: IncomingMessage): AsyncGenerator<string[]> 
   }
 }
 
-/** A client of one gateway, or of one validator's read routes. */
+/** A client of a network's gateways, or of one validator's read routes. */
 export class Client {
-  readonly #endpoint: Endpoint;
+  readonly #gateways: GatewayPool;
   readonly #writer: Writer;
   timeoutMs: number;
 
   constructor(url: string, options: ClientOptions = {}) {
-    this.#endpoint = new Endpoint(url, options.token, options.instanceId);
-    this.#writer = new Writer(this.#endpoint);
+    const { token, instanceId, name, gatewayUrls = [] } = options;
+    this.#gateways = new GatewayPool(
+      [url, ...gatewayUrls].map((url) => new Endpoint(url, token, instanceId, name)),
+    );
+    this.#writer = new Writer(this.#gateways);
     this.timeoutMs = options.timeoutMs ?? DEFAULT_TIMEOUT_MS;
   }
 
   /** Closes the connections. Idle ones do not keep a process alive. */
   close(): void {
-    this.#endpoint.close();
+    this.#gateways.close();
   }
 
-  #getJson<T>(path: string): Promise<T> {
-    return this.#endpoint.getJson(path, new Deadline(this.timeoutMs));
+  #getJson<T>(path: string, operation?: string): Promise<T> {
+    return this.#gateways.getJson(path, new Deadline(this.timeoutMs), buildOperationHeader(operation));
   }
 
   getStatus(): Promise<Status> {
@@ -98,7 +111,8 @@ export class Client {
 
   /** Saves `records` at consecutive positions, all or none, exactly once. */
   async submitRecords(records: LogRecord[], options: WriteOptions = {}): Promise<Receipt> {
-    return this.#writer.submitRequest(records.map(encodeRecord), options, new Deadline(this.timeoutMs));
+    const encoded = records.map(encodeRecord);
+    return this.#writer.submitRequest(encoded, options, this.#writer.startCall(this.timeoutMs, options));
   }
 
   /**
@@ -114,25 +128,26 @@ export class Client {
   }
 
   /** Saves `record` as a draw on the next beacon round that is not due. Returns its position. */
-  submitDraw(
+  async submitDraw(
     record: LogRecord,
     drawId: string,
     parameters: DrawParameters,
     options: DrawOptions = {},
   ): Promise<number> {
-    return this.#writer.submitDraw(record, drawId, parameters, options, new Deadline(this.timeoutMs));
+    const call = this.#writer.startCall(this.timeoutMs, options);
+    return this.#writer.submitDraw(record, drawId, parameters, options, call);
   }
 
   async *#readPages<Name extends string, T>(
     name: Name,
     from: number,
     getIndex: (item: T) => number,
-    filter: RecordFilter = {},
+    { operation, ...filter }: ReadOptions = {},
   ): AsyncGenerator<T, void> {
     let end = Infinity;
     do {
       const path = `/v1/${name}?from=${from}&limit=${PAGE_LIMIT}${formatFilter(filter)}`;
-      const page = await this.#getJson<Record<Name, T[]> & { next_position?: number }>(path);
+      const page = await this.#getJson<Record<Name, T[]> & { next_position?: number }>(path, operation);
       const items: T[] = page[name];
       const lastItem = items.at(-1);
       if (lastItem === undefined) return;
@@ -146,8 +161,8 @@ export class Client {
   }
 
   /** Yields the records from `fromPosition` to the present end of the log. */
-  readRecords(fromPosition = 0, filter: RecordFilter = {}): AsyncGenerator<SavedRecord, void> {
-    return this.#readPages("records", fromPosition, (record) => record.position, filter);
+  readRecords(fromPosition = 0, options: ReadOptions = {}): AsyncGenerator<SavedRecord, void> {
+    return this.#readPages("records", fromPosition, (record) => record.position, options);
   }
 
   readHeights(fromHeight = 0): AsyncGenerator<Height, void> {
@@ -155,8 +170,8 @@ export class Client {
   }
 
   /** Yields the draws, pending or ready, of the records that `readRecords` yields. */
-  readDraws(fromPosition = 0, filter: RecordFilter = {}): AsyncGenerator<Draw, void> {
-    return this.#readPages("draws", fromPosition, (draw) => draw.position, filter);
+  readDraws(fromPosition = 0, options: ReadOptions = {}): AsyncGenerator<Draw, void> {
+    return this.#readPages("draws", fromPosition, (draw) => draw.position, options);
   }
 
   /**
@@ -169,16 +184,20 @@ export class Client {
   ): AsyncGenerator<SavedRecord, never> {
     for (;;) {
       const path = `/v1/records/stream?from=${fromPosition}${formatFilter(filter)}`;
-      const response = await retryRequest(
-        (timeoutMs) => this.#endpoint.sendRequest(path, timeoutMs, { signal }),
+      const { endpoint, response } = await this.#gateways.retryRead(
+        async (endpoint, timeoutMs) => ({
+          endpoint,
+          response: await endpoint.sendRequest(path, timeoutMs, { signal }),
+        }),
         new Deadline(this.timeoutMs),
-        `GET ${this.#endpoint.url}${path}`,
+        path,
         signal,
       );
       for await (const events of readEvents(response)) {
         for (const event of events) {
           const record = parseJson(event) as SavedRecord;
           fromPosition = record.position + 1;
+          this.#gateways.recordHeight(endpoint, record.height);
           yield record;
         }
       }
@@ -197,7 +216,7 @@ export class Client {
     for (;;) {
       const remainingMs = deadline.getRemainingMs();
       const path = `/v1/draws/${position}?wait=${Math.min(remainingMs, MAX_DRAW_WAIT_MS)}ms`;
-      const draw = await this.#endpoint.getJson<Draw>(path, new Deadline(remainingMs + MAX_DRAW_WAIT_MS));
+      const draw = await this.#gateways.getJson<Draw>(path, new Deadline(remainingMs + MAX_DRAW_WAIT_MS));
       if (draw.status === "ready") return draw;
       if (deadline.getRemainingMs() === 0) {
         throw new TimeoutError(

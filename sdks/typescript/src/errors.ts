@@ -54,13 +54,19 @@ export class UnknownOutcomeError extends TimeoutError {
   }
 }
 
-/** `submitInBatches` saved its first `savedCount` records, with `receipts`, and then failed with `cause`. */
+/**
+ * `submitInBatches` saved its first `savedCount` records, with `receipts`, and then failed with `cause`.
+ * The count is a lower bound: an earlier call with the same key and other records may have saved more.
+ */
 export class PartialWriteError extends WildgateError {
   constructor(
     readonly receipts: Receipt[],
     readonly savedCount: number,
     cause: unknown,
   ) {
-    super(`only the first ${savedCount} records were saved: ${String(cause)}`, { cause });
+    super(
+      `at least the first ${savedCount} records are saved, and this call saved no other: ${String(cause)}`,
+      { cause },
+    );
   }
 }

@@ -20,6 +20,19 @@ export interface RequestOptions {
   signal?: AbortSignal;
 }
 
+export function checkHeaderValue(name: string, value: string): string {
+  // HTTP would remove the spaces, and UTF-8 the surrogate, so that two different values would become one.
+  if (/[^ -~\u0080-\u{10ffff}]|\p{Surrogate}|^ | $/u.test(value)) {
+    const cause = "a control character, an unpaired surrogate, or a leading or trailing space";
+    throw new TypeError(`${name} ${JSON.stringify(value)} has ${cause}`);
+  }
+  return value;
+}
+
+export function buildOperationHeader(operation?: string): Record<string, string> {
+  return operation === undefined ? {} : { "wildgate-operation": checkHeaderValue("operation", operation) };
+}
+
 async function readBody(response: IncomingMessage): Promise<string> {
   try {
     return await readText(response);
@@ -53,7 +66,7 @@ export class Endpoint {
   readonly #agent: http.Agent;
   readonly #headers: Record<string, string>;
 
-  constructor(url: string, token?: string | null, instanceId?: string) {
+  constructor(url: string, token?: string | null, instanceId?: string, clientName?: string) {
     if (!/^https?:\/\//i.test(url) || !URL.canParse(url))
       throw new TypeError(`url ${JSON.stringify(url)} is not an http or https URL`);
     this.url = url.replace(/\/+$/, "");
@@ -64,11 +77,17 @@ export class Endpoint {
       "user-agent": "wildgate-sdk",
       ...(token && { authorization: `Bearer ${token.trim()}` }),
       ...(instanceId && { "wildgate-instance": instanceId }),
+      ...(clientName !== undefined && { "wildgate-client": checkHeaderValue("name", clientName) }),
     };
   }
 
   close(): void {
     this.#agent.destroy();
+  }
+
+  /** A NAT that has lost its state drops the bytes of all pooled connections, and each would cost a timeout. */
+  #closeIdleConnections(): void {
+    for (const socket of Object.values(this.#agent.freeSockets).flat()) socket?.destroy();
   }
 
   /** One attempt. `timeoutMs` limits each wait for the server. */
@@ -88,7 +107,10 @@ export class Endpoint {
         wasConnected = !socket.connecting;
         if (!wasConnected) socket.once("connect", () => (wasConnected = true));
       });
-      request.on("timeout", () => request.destroy(new TimeoutError(`no response within ${timeoutMs} ms`)));
+      request.on("timeout", () => {
+        request.destroy(new TimeoutError(`no response within ${timeoutMs} ms`));
+        this.#closeIdleConnections();
+      });
       request.on("error", (error) => reject(new ConnectionError(error, wasConnected)));
       request.on("response", resolve);
       // Headers are written as Latin-1 before a binary body, so these characters become the UTF-8 bytes.

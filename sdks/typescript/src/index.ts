@@ -1,6 +1,6 @@
 /** A thin, typed client for Wildgate, a local BFT test network with a randomness beacon. */
 
-export { Client, type ClientOptions, type RecordFilter } from "./client.js";
+export { Client, type ClientOptions, type ReadOptions, type RecordFilter } from "./client.js";
 export type { NetworkDescriptor } from "./descriptor.js";
 export { ApiError, PartialWriteError, TimeoutError, UnknownOutcomeError, WildgateError } from "./errors.js";
 export type * from "./faults.js";

@@ -12,14 +12,16 @@ const FIRST_ATTEMPT_TIMEOUT_MS = 10_000;
 export const RETRYABLE_STATUSES = new Set([408, 429, 502, 503, 504]);
 
 export class Deadline {
-  readonly #endTime: number;
+  readonly #startTime = performance.now();
 
-  constructor(readonly timeoutMs: number) {
-    this.#endTime = performance.now() + timeoutMs;
+  constructor(readonly timeoutMs: number) {}
+
+  getElapsedMs(): number {
+    return performance.now() - this.#startTime;
   }
 
   getRemainingMs(): number {
-    return Math.max(0, Math.ceil(this.#endTime - performance.now()));
+    return Math.max(0, Math.ceil(this.timeoutMs - this.getElapsedMs()));
   }
 }
 
@@ -27,6 +29,10 @@ export class Deadline {
 export function isOutcomeUnknown(error: unknown): boolean {
   if (error instanceof ApiError) return error.status >= 500 && error.status !== 503;
   return !(error instanceof ConnectionError) || error.wasConnected;
+}
+
+export function isAttemptTimeout(error: Error): boolean {
+  return error.cause instanceof TimeoutError;
 }
 
 /** Repeats `sendAttempt` until it succeeds, is refused, or `deadline` has passed. */
@@ -48,7 +54,7 @@ export async function retryRequest<T>(
       if (error instanceof ApiError && RETRYABLE_STATUSES.has(error.status))
         delayMs = Math.max(delayMs, error.retryAfterMs);
       else if (!(error instanceof ConnectionError)) throw error;
-      if (error.cause instanceof TimeoutError) attemptTimeoutMs *= 2;
+      if (isAttemptTimeout(error)) attemptTimeoutMs *= 2;
       cause = error;
     }
     await sleep(Math.min(delayMs, deadline.getRemainingMs()), null, { signal }).catch(() =>

@@ -5,10 +5,11 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
 
 import { ApiError, PartialWriteError, TimeoutError, UnknownOutcomeError, WildgateError } from "./errors.js";
-import type { Endpoint } from "./http.js";
+import type { GatewayPool } from "./gateways.js";
+import { buildOperationHeader, checkHeaderValue, type Endpoint } from "./http.js";
 import { encodeJson } from "./json.js";
 import type { DrawParameters, LogRecord, Receipt, SavedRecord, Status } from "./model.js";
-import { Deadline, FIRST_RETRY_DELAY_MS, isOutcomeUnknown, retryRequest } from "./retry.js";
+import { Deadline, FIRST_RETRY_DELAY_MS, isOutcomeUnknown } from "./retry.js";
 import { noteKey } from "./test-keys.js";
 
 const MAX_BATCH_BYTES = 4 << 20;
@@ -25,6 +26,8 @@ export interface WriteOptions {
   idempotencyKey?: string;
   /** Pass it if another client has already sent these records, with a draw, and got no result. */
   allowLate?: boolean;
+  /** Tells the findings which calls are one write, or its lookups. */
+  operation?: string;
 }
 
 /** An `UnknownOutcomeError` has the key and the round, so it can be passed as the options of the repeated call. */
@@ -38,6 +41,14 @@ export interface DrawOptions {
   round?: number;
   /** Gets each round that the call selects, before it is sent: store it, and pass it as `round` after a crash. */
   onRound?: (round: number) => unknown;
+  /** Tells the findings which calls are one draw, or its lookups. */
+  operation?: string;
+}
+
+/** What all attempts of one call of the app share. */
+interface Call {
+  deadline: Deadline;
+  buildHeaders(): Record<string, string>;
 }
 
 interface RequestOptions extends WriteOptions {
@@ -83,12 +94,7 @@ function* encodeBatches(records: Iterable<LogRecord>): Generator<string[]> {
 }
 
 function selectIdempotencyKey(key: string = randomUUID()): string {
-  // HTTP would remove the spaces, and UTF-8 the surrogate, so that two different keys would become one.
-  if (/[^ -~\u0080-\u{10ffff}]|\p{Surrogate}|^ | $/u.test(key)) {
-    const cause = "a control character, an unpaired surrogate, or a leading or trailing space";
-    throw new TypeError(`idempotencyKey ${JSON.stringify(key)} has ${cause}`);
-  }
-  return key;
+  return checkHeaderValue("idempotencyKey", key);
 }
 
 /** The key of the request that starts at record `index`. A `key` that leaves no space for the suffix is hashed. */
@@ -132,18 +138,33 @@ function createDrawEncoder(record: LogRecord, drawId: string, parameters: DrawPa
 }
 
 export class Writer {
-  readonly #endpoint: Endpoint;
+  readonly #gateways: GatewayPool;
   /** The keys that have an attempt with an unknown result and no receipt yet, each with its draw's round. */
   readonly #unresolvedRounds = new Map<string, number | undefined>();
 
-  constructor(endpoint: Endpoint) {
-    this.#endpoint = endpoint;
+  constructor(gateways: GatewayPool) {
+    this.#gateways = gateways;
+  }
+
+  startCall(timeoutMs: number, options: WriteOptions & DrawOptions): Call {
+    const deadline = new Deadline(timeoutMs);
+    const operationHeader = buildOperationHeader(options.operation);
+    const { allowLate, round, idempotencyKey = "" } = options;
+    // The age and the height of a repeated call would say nothing about the first one.
+    if (allowLate || round !== undefined || this.#unresolvedRounds.has(idempotencyKey))
+      return { deadline, buildHeaders: () => operationHeader };
+    const seenHeight = this.#gateways.getSeenHeight();
+    const buildHeaders = () => ({
+      ...operationHeader,
+      "wildgate-call": `age_ms=${Math.floor(deadline.getElapsedMs())}, seen_height=${seenHeight}`,
+    });
+    return { deadline, buildHeaders };
   }
 
   async submitRequest(
     records: string[],
     options: RequestOptions,
-    deadline: Deadline,
+    call: Call,
     drawRound?: number,
   ): Promise<Receipt> {
     const key = selectIdempotencyKey(options.idempotencyKey);
@@ -152,18 +173,19 @@ export class Writer {
     const byteCount = Buffer.byteLength(body);
     if (byteCount > MAX_REQUEST_BYTES)
       throw new ApiError(413, `the request body has ${byteCount} bytes; the limit is ${MAX_REQUEST_BYTES}`);
-    const request = { method: "POST", body, headers: { "idempotency-key": key } } as const;
     // It stays true if a concurrent call's receipt removes `key` from `#unresolvedRounds`.
     let isUnresolved = false;
     const isResend = () => options.allowLate || (isUnresolved ||= this.#unresolvedRounds.has(key));
-    const sendAttempt = async (timeoutMs: number) => {
+    const sendAttempt = async (endpoint: Endpoint, timeoutMs: number) => {
+      const headers = { "idempotency-key": key, ...call.buildHeaders() };
       try {
         const path = isResend() ? "/v1/records?allow_late=true" : "/v1/records";
         const receipt = checkReceipt(
-          await this.#endpoint.requestJson(path, timeoutMs, request),
+          await endpoint.requestJson(path, timeoutMs, { method: "POST", body, headers }),
           records.length,
         );
         this.#unresolvedRounds.delete(key);
+        this.#gateways.recordHeight(endpoint, receipt.height);
         return receipt;
       } catch (error) {
         // Only the body of a 422 tells whether the key's write is saved, and a proxy may have cut it.
@@ -176,7 +198,7 @@ export class Writer {
       }
     };
     try {
-      return await retryRequest(sendAttempt, deadline, `POST ${this.#endpoint.url}/v1/records`);
+      return await this.#gateways.retryRequest(sendAttempt, call.deadline, "POST", "/v1/records");
     } catch (error) {
       if (error instanceof TimeoutError || ((isResend() || !isKeyGenerated) && !isContentRefused(error)))
         throw new UnknownOutcomeError(key, error as Error, isResend() ? drawRound : undefined);
@@ -196,9 +218,8 @@ export class Writer {
     let idempotencyKey = key;
     try {
       for (const batch of encodeBatches(records)) {
-        receipts.push(
-          await this.submitRequest(batch, { idempotencyKey, isKeyGenerated }, new Deadline(timeoutMs)),
-        );
+        const options = { idempotencyKey, isKeyGenerated };
+        receipts.push(await this.submitRequest(batch, options, this.startCall(timeoutMs, options)));
         savedCount += batch.length;
         idempotencyKey = deriveRequestKey(key, savedCount);
       }
@@ -220,8 +241,9 @@ export class Writer {
     drawId: string,
     parameters: DrawParameters,
     options: DrawOptions,
-    deadline: Deadline,
+    call: Call,
   ): Promise<number> {
+    const { deadline } = call;
     const idempotencyKey = selectIdempotencyKey(options.idempotencyKey);
     let earlierRound = options.round ?? this.#unresolvedRounds.get(idempotencyKey);
     let refusedRound: number | undefined;
@@ -232,7 +254,7 @@ export class Writer {
       throw new UnknownOutcomeError(idempotencyKey, cause, earlierRound);
     };
     const selectRound = async () => {
-      const request = this.#endpoint.getJson<Status>("/v1/status", deadline);
+      const request = this.#gateways.getJson<Status>("/v1/status", deadline);
       // The caller's key may be that of a saved draw.
       const status = await (callerKey === undefined ? request : request.catch(throwUnknownOutcome));
       await onRound?.(status.next_draw_round);
@@ -247,7 +269,7 @@ export class Writer {
           isKeyGenerated: callerKey === undefined,
           allowLate: earlierRound !== undefined,
         };
-        return (await this.submitRequest([encodeDraw(round)], writeOptions, deadline, round)).first_position;
+        return (await this.submitRequest([encodeDraw(round)], writeOptions, call, round)).first_position;
       } catch (error) {
         // After `round_due` no attempt is saved, so a later round does not repeat a draw.
         if (!(error instanceof ApiError)) throw error;
@@ -278,7 +300,7 @@ export class Writer {
 
   async #readDrawRound(position: number, deadline: Deadline): Promise<number | undefined> {
     const path = `/v1/records?from=${position}&limit=1`;
-    const [record] = (await this.#endpoint.getJson<{ records: SavedRecord[] }>(path, deadline)).records;
+    const [record] = (await this.#gateways.getJson<{ records: SavedRecord[] }>(path, deadline)).records;
     if (!record) throw new WildgateError(`the gateway returned no record at position ${position}`);
     return record.draw?.round;
   }

@@ -28,7 +28,11 @@ async function serveResponses(context: TestContext, responses: string[], timeout
   context.after(() => server.close().closeAllConnections());
   await once(server, "listening");
   const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
-  return { client: new Client(url, { token: "write", instanceId: "7", timeoutMs }), requests };
+  return { client: new Client(url, { token: "write", instanceId: "7", timeoutMs }), requests, url };
+}
+
+function parseCallField(request: { headers: IncomingHttpHeaders } | undefined, name: string): number {
+  return Number(new RegExp(`${name}=(\\d+)`).exec(String(request?.headers["wildgate-call"]))?.[1]);
 }
 
 for (const [response, isUnknown] of [
@@ -46,6 +50,8 @@ for (const [response, isUnknown] of [
     assert.equal((await client.submitRecords([BET])).first_position, 5);
     const [first, second] = requests;
     assert.equal(first?.path, "/v1/records");
+    assert(parseCallField(second, "age_ms") >= parseCallField(first, "age_ms") + 20);
+    for (const request of requests) delete request.headers["wildgate-call"];
     assert.deepEqual(second, { ...first, path: isUnknown ? "/v1/records?allow_late=true" : "/v1/records" });
     assert.deepEqual(
       [first.headers.authorization, first.headers["wildgate-instance"]],
@@ -55,6 +61,83 @@ for (const [response, isUnknown] of [
     assert.equal(first.headers["user-agent"], "wildgate-sdk");
   });
 }
+
+for (const failure of [CLOSE, "503 Unavailable\r\nRetry-After: 60\r\n\r\n", "504 Timeout\r\n\r\n"]) {
+  test(`a write fails over at once after ${JSON.stringify(failure)}, and later calls stay`, async (context) => {
+    const first = await serveResponses(context, [failure]);
+    const second = await serveResponses(context, [RECEIPT, RECEIPT]);
+    const client = new Client(first.url, { gatewayUrls: [`${first.url}/`, second.url], timeoutMs: 30_000 });
+    assert.deepEqual(await client.submitRecords([BET]), await client.submitRecords([BET]));
+    assert.deepEqual([first.requests.length, second.requests.length], [1, 2]);
+    assert.equal(
+      first.requests[0]?.headers["idempotency-key"],
+      second.requests[0]?.headers["idempotency-key"],
+    );
+  });
+}
+
+test("a client obeys Retry-After once all gateways have failed", async (context) => {
+  const first = await serveResponses(context, ["503 Unavailable\r\nRetry-After: 1\r\n\r\n", RECEIPT]);
+  const second = await serveResponses(context, [CLOSE]);
+  await new Client(first.url, { gatewayUrls: [second.url] }).submitRecords([BET]);
+  assert(parseCallField(first.requests[1], "age_ms") >= 990);
+});
+
+test("a read after a failover waits for the height of the receipt", async (context) => {
+  const statuses = [1, 2].map((height) => `200 OK\r\n\r\n{"committed_height": ${height}}`);
+  const first = await serveResponses(context, [RECEIPT, CLOSE, CLOSE]);
+  const second = await serveResponses(context, [...statuses, '200 OK\r\n\r\n{"position": 5}']);
+  const client = new Client(first.url, { gatewayUrls: [second.url] });
+  assert.equal((await client.getDraw((await client.submitRecords([BET])).first_position)).position, 5);
+  assert.deepEqual(
+    second.requests.map(({ path }) => path),
+    ["/readyz", "/readyz", "/v1/draws/5"],
+  );
+});
+
+test("headers name the client, the operation and the height before the call", async (context) => {
+  const { url, requests } = await serveResponses(context, [
+    RECEIPT,
+    RECEIPT,
+    RECEIPT,
+    '200 OK\r\n\r\n{"records": []}',
+  ]);
+  const client = new Client(url, { name: "dealer" });
+  await client.submitRecords([BET]);
+  await client.submitRecords([BET], { operation: "bet-1" });
+  await client.submitRecords([BET], { allowLate: true });
+  assert((await client.readRecords(0, { operation: "bet-1" }).next()).done);
+  await assert.rejects(client.submitRecords([BET], { operation: "bet\n" }), /operation "bet/);
+  assert.deepEqual(
+    requests.map((request) => parseCallField(request, "seen_height")),
+    [0, 2, NaN, NaN],
+  );
+  assert.deepEqual(
+    requests.map(({ headers }) => headers["wildgate-operation"]),
+    [undefined, "bet-1", undefined, "bet-1"],
+  );
+  assert(requests.every(({ headers }) => headers["wildgate-client"] === "dealer"));
+});
+
+test("the retry after a timeout uses no pooled connection", async (context) => {
+  const deadSockets = new Set<unknown>();
+  const sockets: unknown[] = [];
+  const server = createServer((request, response) => {
+    sockets.push(request.socket);
+    if (!deadSockets.has(request.socket)) response.end(RECEIPT.split("\r\n\r\n")[1]);
+  }).listen(0, "127.0.0.1");
+  server.keepAliveTimeout = 0;
+  context.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  const client = new Client(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+  await Promise.all(Array.from({ length: 8 }, () => client.submitRecords([BET])));
+  for (const socket of sockets.splice(0)) deadSockets.add(socket);
+  await client.submitRecords([BET]);
+  assert.deepEqual(
+    sockets.map((socket) => deadSockets.has(socket)),
+    [true, false],
+  );
+});
 
 test("Retry-After may be a date", async (context) => {
   const retryDate = new Date(Date.now() + 2000).toUTCString();

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import re
 from collections.abc import Mapping
 from contextlib import suppress
 from http import HTTPStatus
@@ -15,6 +16,17 @@ from wildgate._retry import Deadline, retry_request
 from wildgate.errors import ApiError, WildgateError
 
 MAX_IDLE_CONNECTION_COUNT = 512
+
+
+def check_header_value(name: str, value: str) -> str:
+    # HTTP would remove the spaces, and two different values would become one.
+    if re.search(r"[\x00-\x1f\x7f]|\A | \Z", value):
+        raise ValueError(f"{name}={value!r} has a control character, or a leading or trailing space")
+    return value
+
+
+def build_operation_header(operation: str | None) -> dict[str, str]:
+    return {} if operation is None else {"Wildgate-Operation": check_header_value("operation", operation)}
 
 
 def check_truncation(response: urllib3.BaseHTTPResponse) -> None:
@@ -44,7 +56,7 @@ def read_problem(response: urllib3.BaseHTTPResponse) -> ApiError:
 class Endpoint:
     """Safe to share between threads, and with forked processes."""
 
-    def __init__(self, url: str, token: str | None, instance_id: str | None) -> None:
+    def __init__(self, url: str, token: str | None, instance_id: str | None, client_name: str | None = None) -> None:
         parts = urllib3.util.parse_url(url)
         if parts.scheme not in ("http", "https") or not parts.host:
             raise ValueError(f"{url=} is not an http or https URL")
@@ -54,6 +66,8 @@ class Endpoint:
             self._headers["Authorization"] = f"Bearer {token.strip()}"
         if instance_id:
             self._headers["Wildgate-Instance"] = instance_id
+        if client_name is not None:
+            self._headers["Wildgate-Client"] = check_header_value("name", client_name)
         # A forked child must not read responses from its parent's connections.
         self._pools_by_pid: dict[int, urllib3.PoolManager] = {}
 

@@ -25,10 +25,13 @@ _JITTER_SOURCE = random.SystemRandom()
 class Deadline:
     def __init__(self, timeout_s: float) -> None:
         self.timeout_s = timeout_s
-        self._end_time = time.monotonic() + timeout_s
+        self._start_time = time.monotonic()
+
+    def get_elapsed_s(self) -> float:
+        return time.monotonic() - self._start_time
 
     def get_remaining_s(self) -> float:
-        return max(0, self._end_time - time.monotonic())
+        return max(0, self.timeout_s - self.get_elapsed_s())
 
 
 def is_outcome_unknown(error: BaseException) -> bool:

@@ -9,9 +9,10 @@ from contextlib import contextmanager, nullcontext
 from http import HTTPStatus
 from typing import NamedTuple, cast
 
-from wildgate._http import Endpoint
+from wildgate._gateways import GatewayPool
+from wildgate._http import Endpoint, build_operation_header, check_header_value
 from wildgate._json import encode_json
-from wildgate._retry import FIRST_RETRY_DELAY_S, Deadline, is_outcome_unknown, retry_request
+from wildgate._retry import FIRST_RETRY_DELAY_S, Deadline, is_outcome_unknown
 from wildgate.errors import ApiError, PartialWriteError, UnknownOutcomeError, WildgateError
 from wildgate.model import DrawParameters, Receipt, Record
 
@@ -48,10 +49,22 @@ class IdempotencyKey(NamedTuple):
 def select_idempotency_key(idempotency_key: str | None) -> IdempotencyKey:
     if idempotency_key is None:
         return IdempotencyKey(secrets.token_hex(16), is_from_caller=False)
-    # HTTP would remove the spaces, and two different keys would become one.
-    if re.search(r"[\x00-\x1f\x7f]|\A | \Z", idempotency_key):
-        raise ValueError(f"{idempotency_key=} has a control character, or a leading or trailing space")
-    return IdempotencyKey(idempotency_key, is_from_caller=True)
+    return IdempotencyKey(check_header_value("idempotency_key", idempotency_key), is_from_caller=True)
+
+
+class Call(NamedTuple):
+    """What all attempts of one call of the app share."""
+
+    deadline: Deadline
+    # The highest height that the client had received before the call; `None` if it repeats an earlier call.
+    seen_height: int | None
+    operation_header: dict[str, str]
+
+    def build_headers(self) -> dict[str, str]:
+        if self.seen_height is None:
+            return self.operation_header
+        age_ms = int(self.deadline.get_elapsed_s() * 1000)
+        return {**self.operation_header, "Wildgate-Call": f"age_ms={age_ms}, seen_height={self.seen_height}"}
 
 
 def derive_request_key(key: str, index: int) -> str:
@@ -89,16 +102,20 @@ def report_unknown_outcome(key: str) -> Iterator[None]:
 
 
 class Writer:
-    def __init__(self, endpoint: Endpoint) -> None:
-        self._endpoint = endpoint
+    def __init__(self, gateways: GatewayPool) -> None:
+        self._gateways = gateways
         # The keys that have an attempt with an unknown result and no receipt yet, each with its draw's round.
         self._unresolved_rounds: dict[str, int | None] = {}
+
+    def start_call(self, key: str | None, timeout_s: float, is_resend: bool, operation: str | None = None) -> Call:
+        seen_height = None if is_resend or key in self._unresolved_rounds else self._gateways.get_seen_height()
+        return Call(Deadline(timeout_s), seen_height, build_operation_header(operation))
 
     def submit_request(
         self,
         records: Sequence[bytes],
         idempotency_key: IdempotencyKey,
-        deadline: Deadline,
+        call: Call,
         allow_late: bool,
         draw_round: int | None = None,
     ) -> Receipt:
@@ -111,22 +128,23 @@ class Writer:
         # It stays true if a concurrent call's receipt removes `key` from `_unresolved_rounds`.
         is_resend = allow_late
 
-        def send_attempt(timeout_s: float) -> Receipt:
+        def send_attempt(endpoint: Endpoint, timeout_s: float) -> Receipt:
             nonlocal is_resend
             is_resend = is_resend or key in self._unresolved_rounds
             path = "/v1/records?allow_late=true" if is_resend else "/v1/records"
+            headers = {"Idempotency-Key": key, **call.build_headers()}
             try:
-                response = self._endpoint.request_json("POST", path, timeout_s, body, {"Idempotency-Key": key})
-                receipt = check_receipt(response, len(records))
+                receipt = check_receipt(endpoint.request_json("POST", path, timeout_s, body, headers), len(records))
             except BaseException as error:
                 if is_outcome_unknown(error):
                     self._unresolved_rounds[key], is_resend = draw_round, True
                 raise
             self._unresolved_rounds.pop(key, None)
+            self._gateways.record_height(endpoint, receipt["height"])
             return receipt
 
         try:
-            return retry_request(send_attempt, deadline, f"POST {self._endpoint.url}/v1/records")
+            return self._gateways.retry_request(send_attempt, call.deadline, "POST", "/v1/records")
         except (TimeoutError, WildgateError) as error:
             is_resend = is_resend or key in self._unresolved_rounds
             if isinstance(error, TimeoutError) or ((is_resend or is_from_caller) and not is_content_refused(error)):
@@ -138,7 +156,8 @@ class Writer:
         saved_count, request_key = 0, key
         try:
             for batch in split_batches(records):
-                receipts.append(self.submit_request(batch, request_key, Deadline(timeout_s), False))
+                call = self.start_call(request_key.text, timeout_s, is_resend=False)
+                receipts.append(self.submit_request(batch, request_key, call, False))
                 saved_count += len(batch)
                 request_key = key._replace(text=derive_request_key(key.text, saved_count))
         except Exception as error:
@@ -164,22 +183,22 @@ class Writer:
         idempotency_key: str | None,
         earlier_round: int | None,
         on_round: Callable[[int], object] | None,
-        deadline: Deadline,
+        call: Call,
     ) -> int:
         request_key = select_idempotency_key(idempotency_key)
-        key = request_key.text
+        key, deadline = request_key.text, call.deadline
         earlier_round = earlier_round or self._unresolved_rounds.get(key)
         refused_round, previous_duration_s = None, 0.0
         while True:
             start_time = time.monotonic()
             # The caller's key may be that of a saved draw.
             with nullcontext() if idempotency_key is None else report_unknown_outcome(key):
-                draw_round = earlier_round or self._endpoint.get_json("/v1/status", deadline)["next_draw_round"]
+                draw_round = earlier_round or self._gateways.get_json("/v1/status", deadline)["next_draw_round"]
             if on_round and not earlier_round:
                 on_round(draw_round)
             encoded = encode_json({**record, "draw": {"id": draw_id, "round": draw_round, **parameters}})
             try:
-                receipt = self.submit_request([encoded], request_key, deadline, earlier_round is not None, draw_round)
+                receipt = self.submit_request([encoded], request_key, call, earlier_round is not None, draw_round)
                 return receipt["first_position"]
             except ApiError as error:
                 # After `round_due` no attempt is saved, so a later round does not repeat a draw.
@@ -206,7 +225,7 @@ class Writer:
                 refused_round = draw_round
 
     def _read_draw_round(self, position: int, deadline: Deadline) -> int | None:
-        records = self._endpoint.get_json(f"/v1/records?from={position}&limit=1", deadline)["records"]
+        records = self._gateways.get_json(f"/v1/records?from={position}&limit=1", deadline)["records"]
         if not records:
             raise WildgateError(f"the gateway returned no record at {position=}")
         return int(records[0]["draw"]["round"]) if records[0].get("draw") else None

@@ -5,15 +5,17 @@ from __future__ import annotations
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, suppress
+from functools import partial
 from typing import Any, BinaryIO, cast
 from urllib.parse import urlencode
 
 import urllib3
 
 from wildgate._events import read_event_data
-from wildgate._http import Endpoint
+from wildgate._gateways import GatewayPool
+from wildgate._http import Endpoint, build_operation_header
 from wildgate._json import encode_json, parse_json
-from wildgate._retry import DEFAULT_TIMEOUT_S, FIRST_RETRY_DELAY_S, Deadline, retry_request
+from wildgate._retry import DEFAULT_TIMEOUT_S, FIRST_RETRY_DELAY_S, Deadline
 from wildgate._test_keys import note_key, note_record_keys
 from wildgate._writer import Writer, select_idempotency_key
 from wildgate.model import (
@@ -42,12 +44,21 @@ def format_path(route: str, **parameters: object) -> str:
     return f"{route}?{urlencode({name.rstrip('_'): value for name, value in parameters.items() if value is not None})}"
 
 
+def open_stream(path: str, endpoint: Endpoint, timeout_s: float) -> tuple[Endpoint, urllib3.BaseHTTPResponse]:
+    response = cast(urllib3.HTTPResponse, endpoint.send_request("GET", path, timeout_s, is_stream=True))
+    response.auto_close = False
+    if response.connection and response.connection.sock:
+        response.connection.sock.settimeout(STREAM_IDLE_TIMEOUT_S)
+    return endpoint, response
+
+
 class Client:
-    """A client of one gateway, or of one validator's read routes. Safe to share between threads.
+    """A client of a network's gateways, or of one validator's read routes. Safe to share between threads.
 
     Every call retries through overload, restarts and lost connections for up to `timeout_s`.
     `token` is the write token of a gateway that is not on loopback. With the `instance_id` of `network.json`,
-    any other network at `url` refuses the client.
+    any other network at `url` refuses the client. When `url` fails, the client retries on `gateway_urls`, which must
+    be of the same network. A fault's `client` selects the requests of the clients with that `name`.
     """
 
     def __init__(
@@ -57,31 +68,40 @@ class Client:
         token: str | None = None,
         timeout_s: float = DEFAULT_TIMEOUT_S,
         instance_id: str | None = None,
+        gateway_urls: Iterable[str] = (),
+        name: str | None = None,
     ) -> None:
-        self._endpoint = Endpoint(url, token, instance_id)
-        self._writer = Writer(self._endpoint)
+        self._gateways = GatewayPool(Endpoint(url, token, instance_id, name) for url in [url, *gateway_urls])
+        self._writer = Writer(self._gateways)
         self.timeout_s = timeout_s
 
     def close(self) -> None:
-        self._endpoint.close()
+        self._gateways.close()
 
-    def _get_json(self, path: str) -> Any:
-        return self._endpoint.get_json(path, Deadline(self.timeout_s))
+    def _get_json(self, path: str, operation: str | None = None) -> Any:
+        return self._gateways.get_json(path, Deadline(self.timeout_s), build_operation_header(operation))
 
     def get_status(self) -> Status:
         return cast(Status, self._get_json("/v1/status"))
 
     def submit_records(
-        self, records: Iterable[Record], *, idempotency_key: str | None = None, allow_late: bool = False
+        self,
+        records: Iterable[Record],
+        *,
+        idempotency_key: str | None = None,
+        allow_late: bool = False,
+        operation: str | None = None,
     ) -> Receipt:
         """Saves `records` at consecutive positions, all or none, exactly once.
 
         Pass `idempotency_key` if the call itself may be repeated, such as after a crash of the caller.
         Pass `allow_late` if another client has already sent these records, with a draw, and got no result.
+        `operation` tells the findings which calls are one write, or its lookups.
         """
         key = select_idempotency_key(idempotency_key)
         encoded = list(map(encode_json, note_record_keys(records)))
-        return self._writer.submit_request(encoded, key, Deadline(self.timeout_s), allow_late)
+        call = self._writer.start_call(key.text, self.timeout_s, allow_late, operation)
+        return self._writer.submit_request(encoded, key, call, allow_late)
 
     def submit_in_batches(self, records: Iterable[Record], *, idempotency_key: str | None = None) -> list[Receipt]:
         """Saves any number of records in order, in requests of up to 4 MiB. Returns their receipts.
@@ -101,6 +121,7 @@ class Client:
         idempotency_key: str | None = None,
         round: int | None = None,
         on_round: Callable[[int], object] | None = None,
+        operation: str | None = None,
     ) -> int:
         """Saves `record` as a draw on the next beacon round that is not due. Returns its position.
 
@@ -110,15 +131,16 @@ class Client:
         before it is sent: store it, and pass it as `round` after a crash.
         """
         note_key(record.get("key"))
-        return self._writer.submit_draw(
-            record, draw_id, parameters, idempotency_key, round, on_round, Deadline(self.timeout_s)
-        )
+        call = self._writer.start_call(idempotency_key, self.timeout_s, round is not None, operation)
+        return self._writer.submit_draw(record, draw_id, parameters, idempotency_key, round, on_round, call)
 
-    def _read_pages(self, name: str, index_field: str, start: int, **filters: str | None) -> Iterator[Any]:
+    def _read_pages(
+        self, name: str, index_field: str, start: int, operation: str | None = None, **filters: str | None
+    ) -> Iterator[Any]:
         note_key(filters.get("key"))
         end: int | None = None
         while end is None or start < end:
-            page = self._get_json(format_path(f"/v1/{name}", from_=start, limit=PAGE_LIMIT, **filters))
+            page = self._get_json(format_path(f"/v1/{name}", from_=start, limit=PAGE_LIMIT, **filters), operation)
             if not page[name]:
                 return
             start = page.get("next_position", page[name][-1][index_field] + 1)
@@ -128,17 +150,19 @@ class Client:
             yield from (entry for entry in page[name] if entry[index_field] < end)
 
     def read_records(
-        self, from_position: int = 0, *, key: str | None = None, kind: str | None = None
+        self, from_position: int = 0, *, key: str | None = None, kind: str | None = None, operation: str | None = None
     ) -> Iterator[SavedRecord]:
         """Yields the records from `from_position` to the present end of the log, or those with `key` and `kind`."""
-        return self._read_pages("records", "position", from_position, key=key, kind=kind)
+        return self._read_pages("records", "position", from_position, operation, key=key, kind=kind)
 
     def read_heights(self, from_height: int = 0) -> Iterator[Height]:
         return self._read_pages("heights", "height", from_height)
 
-    def read_draws(self, from_position: int = 0, *, key: str | None = None, kind: str | None = None) -> Iterator[Draw]:
+    def read_draws(
+        self, from_position: int = 0, *, key: str | None = None, kind: str | None = None, operation: str | None = None
+    ) -> Iterator[Draw]:
         """Yields the draws, pending or ready, of the records that `read_records` yields."""
-        return self._read_pages("draws", "position", from_position, key=key, kind=kind)
+        return self._read_pages("draws", "position", from_position, operation, key=key, kind=kind)
 
     def follow_records(
         self, from_position: int = 0, *, key: str | None = None, kind: str | None = None
@@ -146,23 +170,15 @@ class Client:
         """Yields records without end. After a lost connection it resumes with no gap and no repeat."""
         note_key(key)
         while True:
-            response = self._open_stream(format_path("/v1/records/stream", from_=from_position, key=key, kind=kind))
+            path = format_path("/v1/records/stream", from_=from_position, key=key, kind=kind)
+            endpoint, response = self._gateways.retry_read(partial(open_stream, path), Deadline(self.timeout_s), path)
             # A stream may end inside a character.
             with closing(response), suppress(urllib3.exceptions.HTTPError, UnicodeDecodeError):
                 for record in map(parse_json, read_event_data(cast(BinaryIO, response))):
                     from_position = record["position"] + 1
+                    self._gateways.record_height(endpoint, record.get("height"))
                     yield record
             time.sleep(FIRST_RETRY_DELAY_S)
-
-    def _open_stream(self, path: str) -> urllib3.BaseHTTPResponse:
-        def send_attempt(timeout_s: float) -> urllib3.BaseHTTPResponse:
-            response = cast(urllib3.HTTPResponse, self._endpoint.send_request("GET", path, timeout_s, is_stream=True))
-            response.auto_close = False
-            if response.connection and response.connection.sock:
-                response.connection.sock.settimeout(STREAM_IDLE_TIMEOUT_S)
-            return response
-
-        return retry_request(send_attempt, Deadline(self.timeout_s), f"GET {self._endpoint.url}{path}")
 
     def get_draw(self, position: int) -> Draw:
         return cast(Draw, self._get_json(f"/v1/draws/{position}"))
@@ -173,7 +189,7 @@ class Client:
         while True:
             remaining_s = deadline.get_remaining_s()
             path = f"/v1/draws/{position}?wait={round(min(remaining_s, MAX_DRAW_WAIT_S) * 1000)}ms"
-            draw = self._endpoint.get_json(path, Deadline(remaining_s + MAX_DRAW_WAIT_S))
+            draw = self._gateways.get_json(path, Deadline(remaining_s + MAX_DRAW_WAIT_S))
             if draw["status"] == "ready":
                 return cast(ReadyDraw, draw)
             if not deadline.get_remaining_s():

@@ -48,7 +48,10 @@ class UnknownOutcomeError(WildgateError, TimeoutError):
 
 
 class PartialWriteError(WildgateError):
-    """`submit_in_batches` saved its first `saved_count` records, with `receipts`, and then failed with `cause`."""
+    """`submit_in_batches` saved its first `saved_count` records, with `receipts`, and then failed with `cause`.
+
+    The count is a lower bound: an earlier call with the same key and other records may have saved more.
+    """
 
     def __init__(self, receipts: list[Receipt], cause: Exception) -> None:
         super().__init__(receipts, cause)
@@ -57,4 +60,4 @@ class PartialWriteError(WildgateError):
         self.cause = cause
 
     def __str__(self) -> str:
-        return f"only the first {self.saved_count} records were saved: {self.cause}"
+        return f"at least the first {self.saved_count} records are saved, and this call saved no other: {self.cause}"
