@@ -22,6 +22,7 @@ mod network_options;
 mod open_file;
 pub mod placement;
 pub mod plan;
+pub mod replication;
 mod scenario;
 mod seeded;
 pub mod settings;
