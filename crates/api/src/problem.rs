@@ -91,7 +91,7 @@ impl IntoResponse for Problem {
         if status == StatusCode::UNAUTHORIZED {
             response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
-        // For the layers that count refused reads.
+        // For the trace of a read.
         if status == StatusCode::SERVICE_UNAVAILABLE {
             response.extensions_mut().insert(self);
         }

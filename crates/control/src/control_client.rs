@@ -23,6 +23,9 @@ use crate::history::CONFIRMATIONS_PATH;
 use crate::state::NetworkState;
 use crate::timeline::Timeline;
 
+/// Of `GET /v1/trace`: the `offset` of the next page.
+pub const TRACE_OFFSET_HEADER: &str = "wildgate-trace-offset";
+
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a machine may leave a probe unanswered before the next machine is probed as well.
@@ -191,6 +194,18 @@ impl ControlClient {
     /// The findings of an app that has exited.
     pub async fn list_final_findings(&self) -> Result<FindingList> {
         self.request_json(Method::GET, "/v1/findings?final=true", None).await
+    }
+
+    /// One page of the trace as JSON lines, and the `offset` of the next. Without `offset`, it starts with a header.
+    /// It is empty only at the end of the trace.
+    pub async fn read_trace(&self, offset: Option<u64>) -> Result<(Vec<u8>, u64)> {
+        let query = offset.map(|offset| format!("?offset={offset}")).unwrap_or_default();
+        let response = self.request_response(Method::GET, &format!("/v1/trace{query}"), None).await?;
+        let value = response.headers().get(TRACE_OFFSET_HEADER);
+        let next_offset = value.and_then(|value| value.to_str().ok()?.parse().ok());
+        let next_offset =
+            next_offset.with_context(|| format!("the response has no {TRACE_OFFSET_HEADER}"))?;
+        Ok((response.bytes().await?.into(), next_offset))
     }
 
     /// Returns once the fault is in force. In a partition of machines, it prefers the majority.
@@ -374,10 +389,14 @@ impl ControlClient {
         path: &str,
         body: Option<Value>,
     ) -> Result<T> {
+        Ok(self.request_response(method, path, body).await?.json().await?)
+    }
+
+    async fn request_response(&self, method: Method, path: &str, body: Option<Value>) -> Result<Response> {
         let mut urls: Vec<_> = self.urls.iter().map(String::as_str).collect();
         while let Some(url) = self.select_machine(&urls).await? {
             if let Some(response) = self.send_request(url, method.clone(), path, body.as_ref()).await? {
-                return Ok(response.json().await?);
+                return Ok(response);
             }
             urls.retain(|other| *other != url);
         }

@@ -16,6 +16,7 @@ mod key_index;
 mod label_index;
 mod label_pages;
 mod local_log;
+mod log_trace;
 mod maintenance;
 mod payloads;
 mod read_runtime;
@@ -30,6 +31,7 @@ mod test_controls;
 mod trusted;
 mod write_route;
 mod write_table;
+mod write_trace;
 
 use std::net::TcpListener;
 use std::num::NonZero;
@@ -68,6 +70,7 @@ use crate::http_threads::start_http_threads;
 use crate::indexer::Indexer;
 use crate::label_index::LabelIndex;
 use crate::local_log::LocalLog;
+use crate::log_trace::CommitTracer;
 use crate::payloads::{PayloadStore, add_empty_payloads};
 use crate::read_runtime::start_read_runtime;
 use crate::remote_nodes::{RemoteNodes, has_sent_observation};
@@ -75,6 +78,7 @@ use crate::request_faults::{RequestFaults, add_read_faults};
 use crate::skipped_rounds::SkippedRounds;
 use crate::state::Gateway;
 use crate::trusted::{TrustedValidator, intercept_read};
+use crate::write_trace::WriteTracer;
 
 const RECORDS_PATH: &str = "/v1/records";
 const CLOCK_FILE_NAME: &str = "clocks.bin";
@@ -91,7 +95,8 @@ pub fn run_gateway(context: NodeContext) -> wildgate_node::RoleFuture {
 }
 
 async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
-    let NodeContext { config, committee, http_listener, report, faults, recorder, .. } = context;
+    let NodeContext { config, committee, http_listener, report, faults, recorder, trace_config, .. } =
+        context;
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     let (mut access, index_path) = (config.http_access.clone(), config.data_dir.join(INDEX_FILE_NAME));
     if config.trusted_validator.is_some() {
@@ -101,20 +106,27 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
         config.addresses.validators.iter().map(|address| address.http.clone()).collect();
     start_blocking_thread(&Handle::current());
     let http_runtimes = start_http_threads(core_count)?;
-    if config.gateway_count > 1 {
-        http_runtimes.iter().for_each(|runtime| drop(runtime.spawn(wildgate_server::detect_suspensions())));
-    }
+    http_runtimes.iter().for_each(|runtime| drop(runtime.spawn(wildgate_server::detect_suspensions())));
     let read_limits = start_read_runtime(core_count)?;
     let remote_nodes = RemoteNodes::start_delivery(&config, &read_limits.runtime)?;
     app_observer::connect_observer(&recorder.observer, &config, remote_nodes.clone());
     let request_faults =
         RequestFaults::new(&config, faults, recorder.clone(), ActivityLog::new(), remote_nodes)?;
-    let (gateway, foreign_draw_heights) =
-        start_gateway(config, committee, report, core_count, &read_limits.runtime, request_faults, recorder)?;
+    let crash_height = trace_config.crash_height;
+    let (gateway, foreign_draw_heights) = start_gateway(
+        config,
+        committee,
+        report,
+        core_count,
+        &read_limits.runtime,
+        request_faults,
+        WriteTracer::new(trace_config),
+    )?;
     let gateway = Arc::new(gateway);
     read_limits.runtime.spawn(maintenance::fetch_missing_payloads(gateway.clone()));
     read_limits.runtime.spawn(stored_draws::request_stored_rounds(gateway.clone()));
     read_limits.runtime.spawn(gateway.labels.clone().follow_log(gateway.log.clone()));
+    tokio::spawn(log_trace::send_heartbeats(gateway.clone(), crash_height, read_limits.runtime.clone()));
     tokio::spawn(app_observer::send_heartbeats(gateway.app_observer.recorder.observer.clone()));
     read_limits.runtime.spawn(app_observer::restore_lost_draws(gateway.clone()));
     read_limits.runtime.spawn(app_observer::observe_foreign_draws(gateway.clone(), foreign_draw_heights));
@@ -164,8 +176,9 @@ fn start_gateway(
     core_count: usize,
     read_runtime: &Handle,
     request_faults: Arc<RequestFaults>,
-    recorder: AppRecorder,
+    write_tracer: WriteTracer,
 ) -> anyhow::Result<(Gateway, mpsc::Receiver<Height>)> {
+    let recorder = request_faults.get_recorder().clone();
     let NodeConfig {
         identity, keys, data_dir, addresses, tuning, trusted_validator, is_launch_complete, ..
     } = config;
@@ -233,6 +246,7 @@ fn start_gateway(
         activity,
         request_faults,
         app_observer,
+        write_tracer,
         write_latency: Default::default(),
         buffered_body_bytes: Default::default(),
         trusted_validator,
@@ -252,6 +266,8 @@ fn create_observer(
     mut receipt_file: ReceiptFile,
 ) -> anyhow::Result<ChainObserver> {
     let empty_payload = seal_batch(chain_index.get_committee(), &[])?;
+    let mut commit_tracer =
+        CommitTracer::new(chain_index.get_committee(), &log, chain_index.get_committed_height());
     Ok(Box::new(move |event| match event {
         ChainEvent::Committed(mut commit) => {
             add_empty_payloads(&mut commit, &empty_payload);
@@ -269,6 +285,7 @@ fn create_observer(
             log.push_commit(Arc::clone(&commit));
             for block in &commit.segment.blocks {
                 recorder.observer.observe_commit(block.get_height(), get_unix_time_ms());
+                commit_tracer.record_commit(block);
                 chain_index.append_block(block);
                 let has_foreign_draw =
                     block.list_headers().any(|header| header.draw_count > 0 && header.producer != producer);
@@ -300,7 +317,8 @@ async fn run_tasks(
     let answer_write = move |request: axum::extract::Request| {
         if request.extensions().get::<WaitingRequest>().is_some() {
             write_route::observe_waiting_write(&write_gateway, request.headers());
-            return futures::future::lazy(|_| Default::default()).left_future();
+            let answer = write_route::post_records(State(write_gateway.clone()), request);
+            return answer.map(IntoResponse::into_response).boxed().left_future();
         }
         let answer = write_route::post_records(State(write_gateway.clone()), request);
         let observer = write_gateway.app_observer.recorder.observer.clone();

@@ -24,6 +24,7 @@ use crate::payloads::PayloadStore;
 use crate::request_faults::RequestFaults;
 use crate::skipped_rounds::SkippedRounds;
 use crate::trusted::TrustedValidator;
+use crate::write_trace::WriteTracer;
 
 pub(crate) struct Gateway {
     pub producer: ProducerId,
@@ -37,6 +38,7 @@ pub(crate) struct Gateway {
     pub activity: Arc<ActivityLog>,
     pub request_faults: Arc<RequestFaults>,
     pub app_observer: Arc<AppObserver>,
+    pub write_tracer: WriteTracer,
     pub write_latency: LatencyHistogram,
     pub buffered_body_bytes: Arc<AtomicUsize>,
     pub trusted_validator: Option<Arc<TrustedValidator>>,

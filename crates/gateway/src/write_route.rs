@@ -16,7 +16,8 @@ use wildgate_client::MAX_IDEMPOTENCY_KEY_BYTES;
 use wildgate_findings::RefusedRequest;
 use wildgate_node::{RECEIPT_TIMEOUT, get_unix_time_ms};
 use wildgate_server::{
-    QueryParameters, UnservedRequest, check_delivery, describe_answer, measure_earliest_arrival,
+    QueryParameters, UnservedRequest, WaitingRequest, check_delivery, describe_answer,
+    measure_earliest_arrival,
 };
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 
@@ -43,9 +44,11 @@ pub(crate) async fn post_records(
     let message_count = remote_nodes.count_messages();
     let key = parse_idempotency_key(&parts.headers)?;
     let allow_late = parse_allow_late(&parts.uri)?;
-    if parts.extensions.get::<UnservedRequest>().is_some() {
+    let is_unserved = parts.extensions.get::<UnservedRequest>().is_some();
+    if is_unserved || parts.extensions.get::<WaitingRequest>().is_some() {
         let write = gateway.writes.parse_write(key, allow_late, &body)?;
-        if !gateway.writes.is_retry(write.get_key_hash())? {
+        gateway.write_tracer.record_waiting_write(&gateway.chain_index, &parts, key, &write.request.records);
+        if is_unserved && !gateway.writes.is_retry(write.get_key_hash())? {
             gateway.app_observer.observe_deferral(key, &write.request.records);
         }
         return Ok(Response::default());
@@ -63,6 +66,8 @@ pub(crate) async fn post_records(
         let parse_write = move || (writes.parse_write(key.as_deref(), allow_late, &body), reservation);
         tokio::task::spawn_blocking(parse_write).await.expect("the runtime outlives its requests")
     };
+    let records = write.as_ref().map_or(&[][..], |write| &write.request.records);
+    let mut traced = gateway.write_tracer.start_write(&gateway.chain_index, &parts, key, records);
     if allow_late && let Ok(write) = &write {
         Box::pin(gateway.writes.commit_missing_rounds(write, body.len())).await;
     }
@@ -83,11 +88,18 @@ pub(crate) async fn post_records(
     let (mut watch, admission, faults) = match write.and_then(admit_write) {
         Ok(admitted) => admitted,
         Err(problem) => {
-            return Err(
-                Box::pin(gateway.app_observer.observe_refusal(key, &body, &parts.headers, problem)).await
-            );
+            let problem =
+                Box::pin(gateway.app_observer.observe_refusal(key, &body, &parts.headers, problem)).await;
+            traced.end_write(Some(&problem)).await;
+            return Err(problem);
         }
     };
+    traced.set_admission(&admission);
+    if let Some(faults) = &faults {
+        traced.request.edit_response(|response| {
+            (response.fault, response.round_fault) = (faults.hold.map(|(id, _)| id), faults.round_fault)
+        });
+    }
     let observer = &gateway.app_observer.recorder.observer;
     let admission_unix_ms = get_unix_time_ms();
     let storm_hash = observer
@@ -95,9 +107,13 @@ pub(crate) async fn post_records(
     // These share the connection's read buffer, and the wait can be long.
     drop((parts, body, reservation));
 
-    let result = wait_for_commit(admission).await;
+    let result = traced.request.wait_for(std::pin::pin!(wait_for_commit(admission))).await;
     watch.observe_result(&result).await;
+    if let Err(problem) = &result {
+        traced.end_write(Some(problem)).await;
+    }
     let saved = result?;
+    traced.set_saved(saved);
     if reports_commit {
         Box::pin(remote_nodes.report_draw_commit(saved.receipt.height)).await;
     }
@@ -105,7 +121,14 @@ pub(crate) async fn post_records(
         watch.withhold_receipt(loss.fault_id);
         remote_nodes.flush_messages(message_count).await;
         // Boxed, because every connection reserves space for this function's future.
-        return Ok(Box::pin(gateway.request_faults.withhold_receipt(loss, start_time)).await);
+        traced.set_fault(Some(loss.fault_id));
+        traced.record_delay(saved, Duration::ZERO);
+        let response = traced
+            .request
+            .wait_for(Box::pin(gateway.request_faults.withhold_receipt(loss, start_time)).as_mut())
+            .await;
+        traced.lose_receipt((loss.mode != wildgate_node::LossMode::Reset).then_some(response.status()));
+        return Ok(response);
     }
     if !remote_nodes.is_empty() && watch.get_retried_key().is_some() {
         // A prepared receipt counts as delivered if this machine is lost, so the wait for a silent node precedes it.
@@ -121,6 +144,7 @@ pub(crate) async fn post_records(
     if let Some(trusted) = &gateway.trusted_validator {
         Box::pin(trusted.wait_for_height(saved.receipt.height)).await;
     }
+    traced.end_write(None).await;
     Ok(Json(saved.receipt).into_response())
 }
 

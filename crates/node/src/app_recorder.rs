@@ -74,6 +74,7 @@ impl AppRecorder {
     /// Returns the fault's count.
     pub fn count_request(&self, fault_id: FaultId, is_urgent: bool) -> u64 {
         self.observer.observe_selection(fault_id);
+        crate::tracer::record_event(wildgate_trace::Event::Selection { fault: fault_id });
         let mut request_count = 0;
         self.counters.send_if_modified(|counters| {
             let create_entry = || RequestCount { count: 0, active_time: Instant::now() };

@@ -240,6 +240,10 @@ impl DataDir {
         self.get_log_dir().join("observations")
     }
 
+    pub fn get_trace_dir(&self) -> PathBuf {
+        self.get_log_dir().join("trace")
+    }
+
     pub fn get_findings_path(&self) -> PathBuf {
         self.get_observation_dir().join("findings.json")
     }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::redirect;
-use wildgate_findings::INTERNAL_USER_AGENT;
+use wildgate_trace::INTERNAL_USER_AGENT;
 
 use crate::resolve_host;
 

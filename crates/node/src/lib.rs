@@ -17,6 +17,8 @@ pub mod progress;
 pub mod receipt_file;
 mod request_fault;
 pub mod role;
+pub mod trace_buffer;
+pub mod tracer;
 mod wall_clock;
 pub mod working_directory;
 
@@ -66,6 +68,7 @@ pub struct NodeContext {
     /// The node updates this when `is_ready` changes, and within a second of a new height.
     pub report: watch::Sender<NodeReport>,
     pub recorder: AppRecorder,
+    pub trace_config: tracer::TraceConfig,
     /// A gateway updates this with each commit that has records.
     pub confirmed: watch::Sender<ConfirmedBlock>,
 }

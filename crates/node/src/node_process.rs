@@ -1,7 +1,7 @@
 //! The child's side of a node process, and the protocol between it and its supervisor.
 //!
-//! Standard input is a Unix socket. The supervisor first passes three descriptors: the peer listener,
-//! the HTTP listener and the directory lock. A gateway also gets its event file, its draw file and the counter file.
+//! Standard input is a Unix socket. The supervisor first passes four descriptors: the peer listener,
+//! the HTTP listener, the directory lock and the trace buffer. A gateway also gets its event file, its draw file and the counter file.
 //! JSON lines follow: one `NodeLaunch` and then `NodeFaults` to the child, which acknowledges each,
 //! and `NodeEvent`s to the supervisor.
 
@@ -37,6 +37,7 @@ use crate::heap::HeapTrimmer;
 use crate::priority::disable_wakeup_preemption;
 use crate::process_limits::{CLIENT_DESCRIPTOR_COUNT, describe_thread_failure, reserve_descriptor_table};
 use crate::progress::{set_progress_socket, stop_progress_reports};
+use crate::tracer::{TraceConfig, start_tracer};
 use crate::working_directory::{enter_directory, expand_working_directory};
 use crate::{AppRecorder, ConfirmedBlock, NodeConfig, NodeContext, NodeFaults, NodeReport};
 
@@ -45,7 +46,7 @@ pub const NODE_COMMAND: &str = "node";
 
 /// For a node's files, and its connections to other nodes than validators.
 const SPARE_DESCRIPTOR_COUNT: usize = 48;
-const DESCRIPTOR_COUNT: usize = 3;
+const DESCRIPTOR_COUNT: usize = 4;
 const GATEWAY_DESCRIPTOR_COUNT: usize = 3;
 const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(DESCRIPTOR_COUNT + GATEWAY_DESCRIPTOR_COUNT));
 
@@ -55,6 +56,7 @@ pub struct NodeLaunch {
     pub config: NodeConfig,
     pub faults: NodeFaults,
     pub finding_settings: FindingSettings,
+    pub trace_config: TraceConfig,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -176,12 +178,15 @@ async fn serve_role(
     socket: &UnixStream,
     run_role: impl AsyncFnOnce(NodeContext) -> Result<()>,
 ) -> Result<()> {
-    let ([peer_listener, http_listener, lock], gateway_files) = receive_descriptors(socket)?;
+    let ([peer_listener, http_listener, lock, trace_file], gateway_files) = receive_descriptors(socket)?;
     // The lock must be held until the process exits, because blocking tasks may still write.
     std::mem::forget(lock);
     // Dropping a channel shuts down the socket, which `report_failure` needs after an early return.
     let mut channel = ManuallyDrop::new(Channel::new(socket.try_clone()?)?);
-    let NodeLaunch { network_dir, mut config, faults, finding_settings } = channel.receive_message().await?;
+    let NodeLaunch { network_dir, mut config, faults, finding_settings, trace_config } =
+        channel.receive_message().await?;
+    start_tracer(config.identity, &trace_file.into(), &trace_config)
+        .context("cannot map the trace buffer")?;
     #[cfg(target_env = "gnu")]
     crate::heap::configure_heap(config.identity);
     if matches!(config.identity, Peer::Validator(_)) {
@@ -209,8 +214,17 @@ async fn serve_role(
     let heap = HeapTrimmer::new(config.identity);
     let (relay_recorder, app_counters) = (recorder.clone(), recorder.watch_counters());
     let (confirmed, confirmations) = watch::channel(ConfirmedBlock::default());
-    let context =
-        NodeContext { config, committee, peer_listener, http_listener, faults, report, recorder, confirmed };
+    let context = NodeContext {
+        config,
+        committee,
+        peer_listener,
+        http_listener,
+        faults,
+        report,
+        recorder,
+        trace_config,
+        confirmed,
+    };
     channel.send_message(&NodeEvent::Acknowledgement).await?;
     // A separate task, so that the relay is not polled whenever the role wakes.
     let relay = tokio::spawn(relay_messages(

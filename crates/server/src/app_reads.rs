@@ -74,10 +74,12 @@ pub fn observe_app_reads(
     recorder: AppRecorder,
     access: &HttpAccess,
 ) -> Router {
-    let observer = Arc::new(ReadObserver { node, recorder });
-    router
-        .layer(from_fn_with_state(observer.clone(), observe_read))
-        .merge(build_inquiry_router(observer, access))
+    let observer = Arc::new(ReadObserver { node, recorder: recorder.clone() });
+    crate::read_trace::trace_app_reads(
+        router.layer(from_fn_with_state(observer.clone(), observe_read)),
+        recorder,
+    )
+    .merge(build_inquiry_router(observer, access))
 }
 
 fn get_connection_id() -> Option<u64> {
@@ -183,7 +185,16 @@ async fn observe_read(State(state): State<Arc<ReadObserver>>, request: Request, 
         observer.observe_answer(storm_hash, describe_answer(arrival_unix_ms));
     }
     let is_unconfirmed = is_content && check_delivery().await.is_some_and(HalfClose::may_be_timeout);
-    match response.extensions_mut().remove::<ReadCursor>() {
+    let cursor = response.extensions_mut().remove::<ReadCursor>();
+    if let Some(cursor) = cursor.clone() {
+        response.extensions_mut().insert(match cursor {
+            ReadCursor::Page { positions, .. } => crate::read_trace::ReadCursor::Page(positions),
+            ReadCursor::Stream { start, position, .. } => {
+                crate::read_trace::ReadCursor::Stream { start, position }
+            }
+        });
+    }
+    match cursor {
         Some(ReadCursor::Stream { filter, start, position }) => {
             let observer = state.recorder.observer.clone();
             response = response.map(|body| observe_stream(body, observer, filter, start, position));

@@ -9,14 +9,17 @@ use std::time::{Duration, Instant};
 
 use rustix::io::ioctl_fionread;
 use wildgate_node::get_unix_time_ms;
+use wildgate_node::tracer::record_event;
+use wildgate_trace::{Event, GapCause};
 use wildgate_transport::read_connection_age;
 
 use crate::connection::MAX_CONNECTION_BUFFER_BYTES;
-use crate::listener::{MAX_TICK_DURATION, read_queue_delay};
+use crate::listener::{MAX_TICK_DURATION, read_queue_delay, read_socket_wait};
 
 /// Of one connection. Further reads extend the last chunk.
 const MAX_CHUNK_COUNT: usize = 64;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
+const MIN_SUSPENSION_DURATION: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
 /// After a suspension, a thread reads what has arrived meanwhile within a running time of the suspension's duration,
 /// and of this. A client sends what flow control has held within this too.
 const MAX_RECOVERY_DURATION: Duration = Duration::from_millis(500);
@@ -55,7 +58,7 @@ impl Heartbeat {
     fn record_time(&mut self, now: Instant) -> Option<Instant> {
         let start_time = std::mem::replace(&mut self.last_time, now);
         let interval = now - start_time;
-        let is_suspension = interval > 2 * HEARTBEAT_INTERVAL;
+        let is_suspension = interval > MIN_SUSPENSION_DURATION;
         self.running_time += if is_suspension { HEARTBEAT_INTERVAL } else { interval };
         let recovery_end = self.running_time + interval.min(MAX_RECOVERY_DURATION);
         if is_suspension && self.suspensions.back().is_none_or(|last| last.recovery_end < recovery_end) {
@@ -90,9 +93,9 @@ fn read_min_queue_delay() -> Duration {
 }
 
 /// Of the last byte that was read from `socket`; `None` if the socket has received later ones, as during a suspension
-/// just after that read.
+/// just after that read, or if the platform hides the time.
 fn read_last_byte_arrival(socket: impl AsFd, read_time: Instant) -> Option<Instant> {
-    let time = read_time - read_queue_delay();
+    let time = read_time - read_socket_wait()?;
     (ioctl_fionread(socket) == Ok(0)).then_some(time)
 }
 
@@ -144,6 +147,24 @@ pub(crate) struct InputTimes {
     backlog: Option<Backlog>,
     /// From `prepare_read`: a time at which the socket's receive window may already have been closed.
     closed_window_time: Option<Instant>,
+    unread_gap: Option<UnreadGap>,
+}
+
+/// While it exists, a connection may have requests that the trace lacks.
+struct UnreadGap;
+
+impl UnreadGap {
+    fn start_gap(start_time: Instant) -> Self {
+        let age_us = start_time.elapsed().as_micros() as u64;
+        record_event(Event::GapStart { cause: GapCause::UnreadBytes, age_us });
+        Self
+    }
+}
+
+impl Drop for UnreadGap {
+    fn drop(&mut self) {
+        record_event(Event::GapEnd { cause: GapCause::UnreadBytes });
+    }
 }
 
 impl InputTimes {
@@ -184,6 +205,7 @@ impl InputTimes {
         if let Some(backlog) = &mut self.backlog {
             let is_drained = byte_count < capacity || ioctl_fionread(&socket) == Ok(0);
             backlog.record_read(byte_count, is_drained, read_time);
+            self.unread_gap.take_if(|_| is_drained);
         }
         let may_be_held =
             self.backlog.as_ref().is_some_and(|backlog| backlog.may_hold_input(earliest_arrival));
@@ -206,6 +228,7 @@ impl InputTimes {
     pub fn record_full_buffer(&mut self) {
         let start_time = self.update_backlog(Instant::now());
         self.backlog.get_or_insert_with(|| Backlog::new(start_time)).is_drained = false;
+        self.unread_gap.get_or_insert_with(|| UnreadGap::start_gap(start_time));
     }
 
     /// How many of the last `unconsumed_count` bytes have the arrival time of their first. hyper reads only if it has no
@@ -250,6 +273,17 @@ impl InputTimes {
     pub fn mark_input_reported(&mut self, unreported_count: usize) {
         self.reported_offset = self.end_offset - unreported_count as u64;
     }
+}
+
+/// Bounds the arrival of the calling handler's request. Call it after reading the body. `reads_socket` costs a system
+/// call, narrows the bounds, and covers the wait for a thread that is overloaded without being suspended.
+pub fn measure_arrival(reads_socket: bool) -> RangeInclusive<Instant> {
+    let (start_time, socket_wait) = (Instant::now(), reads_socket.then(read_socket_wait).flatten());
+    let times = REQUEST_READ_TIME.try_with(Cell::get).ok().flatten();
+    let (earliest_arrival, read_time) = times.unwrap_or((start_time, start_time));
+    let Some(wait) = socket_wait else { return earliest_arrival - MIN_SUSPENSION_DURATION..=read_time };
+    earliest_arrival.min(start_time - wait) - MAX_TICK_DURATION
+        ..=read_time.min(Instant::now() - wait + MAX_TICK_DURATION)
 }
 
 /// Bounds the time since the calling handler's request arrived. Call it after reading the body. The upper bound may

@@ -62,8 +62,12 @@ tokio::task_local! {
 
 /// The time since the last byte arrived on the calling handler's connection. It is zero if too short to measure.
 pub(crate) fn read_queue_delay() -> Duration {
-    let idle_time = SOCKET_DESCRIPTOR.try_with(read_receive_idle_time).ok().flatten();
-    idle_time.filter(|time| *time > MAX_TICK_DURATION).unwrap_or_default()
+    read_socket_wait().filter(|time| *time > MAX_TICK_DURATION).unwrap_or_default()
+}
+
+/// The same time, exact to `MAX_TICK_DURATION`; `None` if the platform hides it.
+pub(crate) fn read_socket_wait() -> Option<Duration> {
+    SOCKET_DESCRIPTOR.try_with(read_receive_idle_time).ok().flatten()
 }
 
 /// Of the accepted connection whose request the calling task handles.

@@ -14,6 +14,7 @@ use wildgate_control::fault::{Effect, FaultRecord};
 use wildgate_findings::Finding;
 use wildgate_node::get_unix_time_ms;
 use wildgate_report::describe_test;
+use wildgate_trace::Event;
 
 use crate::Supervisor;
 use crate::control::SupervisorExtractor;
@@ -69,6 +70,7 @@ pub(crate) async fn report_test(
     let Json(TestResult { name, keys, duration_ms, is_failed }) = Json::from_bytes(&body)
         .map_err(|rejection| Problem::new(StatusCode::BAD_REQUEST, rejection.body_text()))?;
     let start_unix_ms = get_unix_time_ms().saturating_sub(duration_ms.saturating_add(START_MARGIN_MS));
+    supervisor.record_event(Event::Test { name: name.clone(), keys: keys.clone(), duration_ms, is_failed });
     let test = TestRun { name, keys, start_unix_ms };
     supervisor.poll_selections().await;
     let mut own_requests = supervisor.get_sampler()?.access_attribution(|log| log.add_test(test.clone()));

@@ -17,6 +17,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 use wildgate_api::{FORCED_DRAWS_PATH, MAX_FORCED_DRAW_BODY_BYTES, Problem};
+use wildgate_control::control_client::TRACE_OFFSET_HEADER;
 use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::fault::{Fault, FaultChange, FaultFields, FaultId, FaultRecord, FaultType};
 use wildgate_control::history::CONFIRMATIONS_PATH;
@@ -33,6 +34,7 @@ use crate::machines::PLAN_PATH;
 use crate::openapi::build_openapi_document;
 use crate::registration::REGISTRATION_PATH;
 use crate::test_controls::create_test_control_routes;
+use crate::trace::{MACHINE_TRACE_PATH, get_machine_trace, get_trace};
 use crate::{LifecyclePhase, Supervisor};
 
 const MAX_FAULT_BYTES: usize = 64 << 10;
@@ -60,6 +62,7 @@ pub(crate) async fn serve_control(supervisor: Arc<Supervisor>, listener: TcpList
     let network_routes = Router::new()
         .route("/v1/network", get(get_network))
         .route("/v1/findings", get(crate::findings::get_findings))
+        .route("/v1/trace", get(get_trace))
         .route("/v1/timeline", get(get_timeline))
         .route("/v1/faults", get(list_faults).post(start_fault).delete(heal_network))
         .route("/v1/faults/{id}", delete(end_fault))
@@ -101,6 +104,7 @@ fn create_machine_routes() -> Router<Arc<Supervisor>> {
         .route("/v1/machine", delete(stop_machine))
         .route("/v1/machine/gateways", post(adopt_gateway))
         .route(CONFIRMATIONS_PATH, get(list_confirmations))
+        .route(MACHINE_TRACE_PATH, post(get_machine_trace))
         .route(PLAN_PATH, post(update_plan))
         .route(REGISTRATION_PATH, post(register_machine))
         .layer(DefaultBodyLimit::max(MAX_MACHINE_MESSAGE_BYTES))
@@ -180,11 +184,14 @@ async fn forward_to_coordinator(
                 supervisor.state.lock().links.take_over()
             }
             Ok(response) => {
-                let content_type = response
-                    .headers()
-                    .get(header::CONTENT_TYPE)
-                    .map(|value| [(header::CONTENT_TYPE, value.clone())]);
-                return Ok((response.status(), content_type, Body::from_stream(response.bytes_stream()))
+                let names = [header::CONTENT_TYPE, header::HeaderName::from_static(TRACE_OFFSET_HEADER)];
+                let get_header = |name| Some((name, response.headers().get(name)?.clone()));
+                let headers = names.iter().filter_map(get_header).map(|(name, value)| (name.clone(), value));
+                return Ok((
+                    response.status(),
+                    HeaderMap::from_iter(headers),
+                    Body::from_stream(response.bytes_stream()),
+                )
                     .into_response());
             }
             // The coordinator never saw the request, so handling it here cannot repeat it.

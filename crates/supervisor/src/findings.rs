@@ -379,6 +379,7 @@ impl Supervisor {
         is_final: bool,
     ) -> Vec<FindingList> {
         if is_final {
+            self.record_event(wildgate_trace::Event::AppExit);
             let earlier_samples = self.findings.clock_samples.lock().clone();
             *self.findings.app_exit.lock() =
                 Some(AppExit { time: Instant::now(), bounds_unix_ms: BTreeMap::new(), earlier_samples });

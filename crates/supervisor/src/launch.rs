@@ -25,8 +25,8 @@ use wildgate_control::settings::Settings;
 use wildgate_control::signals::{SIGNAL_GRACE_PERIOD, StopSignals};
 use wildgate_control::temporary_dir::TemporaryDataDir;
 use wildgate_node::data_dir::{
-    DataDir, KeyFile, ignore_not_found, is_present, open_log, remove_empty_directory, remove_file,
-    write_json_durably,
+    DataDir, KeyFile, ignore_not_found, is_present, open_log, remove_directory, remove_empty_directory,
+    remove_file, write_json_durably,
 };
 use wildgate_node::node_process::encode_line;
 use wildgate_node::ownership::switch_to_network_owner;
@@ -42,6 +42,7 @@ use crate::log_alignment::prepare_logs;
 use crate::machines::MachineLinks;
 use crate::node::NodeEnvironment;
 use crate::sockets::{Listeners, bind_listeners, create_control_request, create_node_requests};
+use crate::trace::{MachineTrace, TraceCollector};
 use crate::{LifecyclePhase, NetworkClock, State, Supervisor, control};
 
 /// Covers the time in which `wildgate run` ends its command, which must not see `wildgate down` return.
@@ -193,6 +194,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     }
     let directory_inode = (!settings.is_spread()).then(|| data_dir.read_inode()).transpose()?;
     remove_file(&data_dir.get_findings_path())?;
+    remove_directory(&data_dir.get_trace_dir())?;
     remove_empty_directory(&data_dir.get_observation_dir())?;
     check_descriptor_limit(
         settings.count_required_descriptors(),
@@ -247,8 +249,10 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
         stored_descriptor: None,
     };
     let http = create_instance_client(Some(&addresses.get_http_access().instance_id))?;
+    let machine_trace = MachineTrace::new(request.scenario.findings.clone(), addresses.settings.is_spread());
     let supervisor = Arc::new(Supervisor {
         findings: FindingState::new(&addresses.settings.scenario),
+        trace: TraceCollector::new(&addresses.settings, data_dir),
         addresses,
         launch_dir: request.data_dir.clone(),
         tuning,
@@ -257,6 +261,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
             address_book,
             lock,
             finding_settings: request.scenario.findings.clone(),
+            trace: machine_trace,
             status_changed: Notify::new(),
             progress_reported: Notify::new(),
         }),
@@ -323,6 +328,7 @@ impl Supervisor {
             result = self.follow_plan() => result,
             result = self.exchange_with_machines() => result,
             result = self.inspect_periodically() => result,
+            result = self.collect_periodically() => result,
         }
     }
 

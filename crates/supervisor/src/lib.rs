@@ -28,6 +28,7 @@ mod registration;
 mod sockets;
 mod status;
 mod test_controls;
+mod trace;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
@@ -66,6 +67,7 @@ struct Supervisor {
     /// Starts when this machine first coordinates a ready network.
     sampler: OnceLock<wildgate_report::Sampler>,
     findings: findings::FindingState,
+    trace: trace::TraceCollector,
     stop_requested: Notify,
     phase: watch::Sender<LifecyclePhase>,
 }

@@ -33,6 +33,7 @@ use wildgate_types::{Height, Peer};
 
 use crate::gateway_files::prepare_start;
 use crate::sockets::{Listeners, close_connections};
+use crate::trace::{MachineTrace, ProcessTrace};
 
 /// A CI runner waits only a few seconds for a stop.
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -112,6 +113,7 @@ pub(crate) struct NodeEnvironment {
     pub address_book: AddressBook,
     pub lock: &'static DirectoryLock,
     pub finding_settings: wildgate_findings::FindingSettings,
+    pub trace: Arc<MachineTrace>,
     /// Notified when a node starts, exits, or changes its readiness or its counts of the app's requests.
     pub status_changed: Notify,
     /// Notified at each `NodeEvent::Progress`.
@@ -133,6 +135,7 @@ struct Process {
     reported_failure: Option<String>,
     /// Of the directory that the process was started in.
     directory_inode: u64,
+    _trace: ProcessTrace,
 }
 
 struct NodeTask {
@@ -361,10 +364,13 @@ impl NodeTask {
         let result = self.create_directory();
         self.is_directory_missing = result.is_err();
         let directory_inode = result?;
+        let (trace, trace_file, trace_config) = (self.environment.trace)
+            .create_buffer(identity, self.directive.is_launch_complete)
+            .context("cannot create the trace buffer")?;
         let (socket, child_socket) = UnixStream::pair()?;
         send_descriptors(
             &socket,
-            [self.listeners.peer.as_fd(), self.listeners.http.as_fd(), lock.as_fd()],
+            [self.listeners.peer.as_fd(), self.listeners.http.as_fd(), lock.as_fd(), trace_file.as_fd()],
             &prepare_start(identity)?,
         )?;
         let (role, index) = Role::split_identity(identity);
@@ -392,6 +398,7 @@ impl NodeTask {
             config,
             faults: self.directive.faults.clone(),
             finding_settings: self.environment.finding_settings.clone(),
+            trace_config,
         };
         let mut channel = Channel::new(socket)?;
         // As in `converge_process`, the next read reports an early exit.
@@ -408,6 +415,7 @@ impl NodeTask {
             is_stopping: false,
             reported_failure: None,
             directory_inode,
+            _trace: trace,
         })
     }
 

@@ -108,6 +108,10 @@ pub enum Event {
     FaultEnd {
         fault: FaultId,
     },
+    /// The request fault has selected a request. No rule reads it.
+    Selection {
+        fault: FaultId,
+    },
     /// A test has ended. Each of `keys` is a record key, or a prefix that ends with `*`.
     Test {
         name: String,
@@ -263,9 +267,12 @@ pub struct Response {
     pub code: Option<SmolStr>,
     #[serde(skip_serializing_if = "is_default")]
     pub retry_after_s: Option<u32>,
-    /// The fault that has refused, held, lost or ended the request, or that withholds the round of its draw.
+    /// The fault that has refused, held, or lost the request.
     #[serde(skip_serializing_if = "is_default")]
     pub fault: Option<FaultId>,
+    /// The fault that withholds the round of a draw in the write.
+    #[serde(skip_serializing_if = "is_default")]
+    pub round_fault: Option<FaultId>,
     /// Of a write that is saved, also if the client does not get it.
     #[serde(skip_serializing_if = "is_default")]
     pub receipt: Option<Receipt>,

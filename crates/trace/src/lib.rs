@@ -5,11 +5,13 @@
 
 mod encoding;
 mod entry;
+mod user_agent;
 
 pub use smol_str::SmolStr;
 
 pub use crate::encoding::{TraceError, decode_entries, read_json_lines};
 pub use crate::entry::*;
+pub use crate::user_agent::{INTERNAL_USER_AGENT, SDK_USER_AGENT, is_app_request, is_sdk_request};
 
 /// Of `trace.jsonl`.
 pub const FORMAT_VERSION: u32 = 1;

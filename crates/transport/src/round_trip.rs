@@ -43,6 +43,12 @@ fn read_tcp_info(stream: &impl AsRawFd) -> Option<libc::tcp_info> {
     (status == 0).then_some(info)
 }
 
+/// `None` under gVisor, which reports 0 for all times and segment counts. A connection has received its handshake.
+#[cfg(target_os = "linux")]
+fn read_tcp_times(stream: &impl AsRawFd) -> Option<libc::tcp_info> {
+    read_tcp_info(stream).filter(|info| info.tcpi_segs_in > 0)
+}
+
 /// The smallest round trip time of the connection's last few minutes; `None` before the first sample.
 #[cfg(target_os = "linux")]
 pub(crate) fn read_round_trip(stream: &impl AsRawFd) -> Option<Duration> {
@@ -64,7 +70,7 @@ pub fn read_send_idle_time(stream: &impl AsRawFd) -> Option<Duration> {
 /// The time since the handshake; `None` once the connection has sent data.
 #[cfg(target_os = "linux")]
 pub fn read_connection_age(stream: &impl AsRawFd) -> Option<Duration> {
-    let info = read_tcp_info(stream)?;
+    let info = read_tcp_times(stream)?;
     (info.tcpi_data_segs_out == 0).then(|| Duration::from_millis(info.tcpi_last_data_sent.into()))
 }
 
@@ -76,7 +82,7 @@ pub fn read_connection_age(_stream: &impl AsRawFd) -> Option<Duration> {
 /// The time since the connection last received data, in whole ticks of the kernel's timer.
 #[cfg(target_os = "linux")]
 pub fn read_receive_idle_time(stream: &impl AsRawFd) -> Option<Duration> {
-    Some(Duration::from_millis(read_tcp_info(stream)?.tcpi_last_data_recv.into()))
+    Some(Duration::from_millis(read_tcp_times(stream)?.tcpi_last_data_recv.into()))
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -100,7 +106,7 @@ pub fn is_peer_closed(_stream: &impl AsRawFd) -> bool {
 /// The time from the last received data to the last received segment, which is the FIN if the peer has just closed.
 #[cfg(target_os = "linux")]
 pub fn read_close_delay(stream: &impl AsRawFd) -> Option<Duration> {
-    let info = read_tcp_info(stream)?;
+    let info = read_tcp_times(stream)?;
     Some(Duration::from_millis(info.tcpi_last_data_recv.saturating_sub(info.tcpi_last_ack_recv).into()))
 }
 

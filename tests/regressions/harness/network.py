@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import time
+import urllib.request
 import uuid
 
 from harness.conditions import SetupError, require_setup, wait_until
@@ -80,6 +81,28 @@ class Network:
     def call_control(self, path, body=None, method=None):
         headers = self.build_headers("control_token")
         return send_request(self.descriptor["control_url"], path, body, headers, method, timeout_s=60)
+
+    def read_trace(self):
+        """Returns all entries of the trace."""
+        entries, query = [], ""
+        while True:
+            url = f"{self.descriptor['control_url']}/v1/trace{query}"
+            request = urllib.request.Request(url, headers=self.build_headers("control_token"))
+            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60) as response:
+                query, page = f"?offset={response.headers['Wildgate-Trace-Offset']}", list(map(json.loads, response))
+            entries += page
+            if not any(entry["event"] in ("header", "request", "response") for entry in page):
+                return entries
+
+    def list_events(self, event, **fields):
+        """Returns the entries of the trace that have `event` and `fields`."""
+        return [entry for entry in self.read_trace() if entry.items() >= (fields | {"event": event}).items()]
+
+    def wait_for_events(self, event, count=1, **fields):
+        def list_enough_events():
+            return (entries := self.list_events(event, **fields))[count - 1 :] and entries
+
+        return require_setup(wait_until(list_enough_events, 30), f"the trace lacks {count} of {event} with {fields}")
 
     def get_state(self):
         return self.call_control("/v1/network").require_body()

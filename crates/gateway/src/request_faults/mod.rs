@@ -107,6 +107,10 @@ impl RequestFaults {
         require_control_token(Router::new().route(SELECTIONS_PATH, post(apply_messages)), control_token)
     }
 
+    pub fn get_recorder(&self) -> &AppRecorder {
+        &self.selector.recorder
+    }
+
     fn has_action(&self, is_relevant: fn(RequestAction) -> bool) -> bool {
         self.faults.borrow().requests.iter().any(|fault| is_relevant(fault.action))
     }

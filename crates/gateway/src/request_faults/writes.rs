@@ -34,7 +34,7 @@ pub(super) type Hold = Shared<BoxFuture<'static, ()>>;
 #[derive(Clone, Copy)]
 pub(crate) struct LossWindow {
     pub fault_id: FaultId,
-    mode: LossMode,
+    pub mode: LossMode,
     end_time: Instant,
 }
 
@@ -63,6 +63,8 @@ impl Selections {
 /// What decides whether an attempt's answer is lost. It exists only while a fault selects writes.
 pub(crate) struct AttemptFaults {
     pub hold: Option<HoldFault>,
+    /// The `withhold_round` that has selected the attempt.
+    pub round_fault: Option<FaultId>,
     /// Of the deferrals that `hold` has added.
     pub held_fingerprints: Vec<u64>,
     key_hash: Option<ShortHash>,
@@ -98,6 +100,7 @@ impl RequestFaults {
             RequestAction::HoldWrite { delay } => Some((selection.fault_id, delay)),
             _ => None,
         });
+        let round_fault = selections.withholding.as_ref().map(|selection| selection.fault_id);
         let admission = if selections.is_empty() {
             self.admit_draws(admitter, write, &draw_subjects)?
         } else {
@@ -107,7 +110,7 @@ impl RequestFaults {
             let result = task.map(|result| result.expect("the runtime outlives its requests"));
             Admission::Deferred(result.boxed().shared())
         };
-        Ok((admission, Some(AttemptFaults { hold, held_fingerprints, key_hash, loss })))
+        Ok((admission, Some(AttemptFaults { hold, round_fault, held_fingerprints, key_hash, loss })))
     }
 
     /// Fails if a fault refuses the attempt.

@@ -60,6 +60,7 @@ impl Operators {
             let (committee, faults) = (committee.clone(), faults[index].subscribe());
             let report = watch::Sender::new(NodeReport::default());
             tokio::spawn(run_operator(NodeContext {
+                trace_config: Default::default(),
                 confirmed: Default::default(),
                 recorder: Default::default(),
                 config,

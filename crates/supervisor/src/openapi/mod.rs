@@ -134,6 +134,15 @@ impl DocumentBuilder {
         let summary = "The findings about the app so far";
         self.add_operation::<FindingList>("get", "/v1/findings", "list_findings", summary)["parameters"] =
             json!([key]);
+        let summary = "The app's requests as JSON lines; a page is empty only at the end of the trace";
+        let description = "The `Wildgate-Trace-Offset` of the previous page";
+        let schema = json!({"type": "integer", "format": "int64", "minimum": 0});
+        let operation = self.add_operation::<String>("get", "/v1/trace", "read_trace", summary);
+        operation["responses"]["200"]["content"] =
+            json!({"application/jsonl": {"schema": {"type": "string"}}});
+        operation["responses"]["200"]["headers"] = json!({"Wildgate-Trace-Offset": {"schema": schema}});
+        operation["parameters"] =
+            json!([{"name": "offset", "in": "query", "description": description, "schema": schema}]);
         let summary = "Releases the next round; it requires beacon_mode = \"on_demand\"";
         self.add_operation::<RoundReceipt>("post", ROUNDS_PATH, "advance_round", summary);
         let summary = "Chooses the outcome of the next draw on a key; it requires allow_forced_draws";

@@ -1,0 +1,131 @@
+//! The coordinator's trace: it merges the machines' pages in time order, stores the entries and feeds the checker.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use wildgate_node::get_unix_time_ms;
+use wildgate_node::tracer::get_monotonic_time_us;
+use wildgate_trace::{Entry, Event, FaultId, GapCause, Node};
+
+use super::machine::TracePage;
+use super::source::{TraceSource, delay_entry};
+use super::store::TraceStore;
+
+/// A smaller change of the wall clock gets no entry.
+const MAX_CLOCK_ERROR_MS: u64 = 50;
+
+pub(super) struct MachinePage {
+    pub machine: usize,
+    pub page: TracePage,
+    /// `None` for this machine.
+    pub round_trip_us: Option<RangeInclusive<u64>>,
+}
+
+/// The machines at one collection.
+pub(super) struct MachineLayout {
+    /// By machine: whether it has left the last request unanswered. The watermark passes such a machine.
+    pub is_silent: Vec<bool>,
+    /// By gateway.
+    pub gateway_machines: Vec<usize>,
+}
+
+pub(crate) struct CollectedTrace {
+    /// By machine.
+    pub(super) sources: Vec<TraceSource>,
+    /// The entries after `watermark_us`.
+    pending: Vec<Entry>,
+    pub(super) watermark_us: u64,
+    pub(super) store: TraceStore,
+    /// By gateway: whether its machine is silent.
+    is_gateway_silent: Vec<bool>,
+    /// The last `Event::Clock`: the wall clock minus the monotonic one.
+    pub(super) clock_offset_ms: u64,
+    /// By fault: the requests that it has selected. A node's report lacks the last ones before its crash.
+    pub selection_counts: BTreeMap<FaultId, u64>,
+    /// The most findings that another coordinator has had.
+    pub other_finding_count: u64,
+}
+
+impl CollectedTrace {
+    pub(super) fn new(store: TraceStore, machine_count: usize) -> Self {
+        Self {
+            sources: std::iter::repeat_with(TraceSource::default).take(machine_count).collect(),
+            pending: Vec::new(),
+            watermark_us: 0,
+            store,
+            is_gateway_silent: Vec::new(),
+            clock_offset_ms: 0,
+            selection_counts: BTreeMap::new(),
+            other_finding_count: 0,
+        }
+    }
+
+    /// An entry before the watermark moves there.
+    pub fn add_event(&mut self, time_us: u64, node: Node, event: Event) {
+        self.pending.push(Entry { time_us: time_us.max(self.watermark_us), clock_error_us: 0, node, event });
+    }
+
+    fn start_gap(&mut self, node: Node, cause: GapCause, start_us: u64) {
+        let age_us = self.watermark_us.saturating_sub(start_us);
+        self.add_event(start_us, node, Event::GapStart { cause, age_us });
+    }
+
+    pub(super) fn add_pages(&mut self, pages: Vec<MachinePage>, layout: &MachineLayout) {
+        for MachinePage { machine, page, round_trip_us } in pages {
+            self.other_finding_count = self.other_finding_count.max(page.other_finding_count);
+            let (first_index, start_us) = (self.pending.len(), self.sources[machine].watermark_us);
+            if self.sources[machine].add_page(&page, round_trip_us, &mut self.pending) {
+                let end_us = self.pending.get(first_index).map_or(start_us, |entry| entry.time_us);
+                self.start_gap(Node::Supervisor, GapCause::LostEntries, start_us);
+                self.add_event(end_us, Node::Supervisor, Event::GapEnd { cause: GapCause::LostEntries });
+            }
+        }
+        self.add_machine_gaps(layout);
+        let (time_us, unix_ms) = (get_monotonic_time_us(), get_unix_time_ms());
+        let offset_ms = unix_ms.saturating_sub(time_us / 1_000);
+        if offset_ms.abs_diff(self.clock_offset_ms) > MAX_CLOCK_ERROR_MS {
+            self.clock_offset_ms = offset_ms;
+            // It precedes the pending entries, which it dates.
+            let time_us =
+                self.pending.iter().map(|entry| entry.time_us).min().unwrap_or(0).max(self.watermark_us);
+            let event = Event::Clock { unix_ms: offset_ms + time_us / 1_000 };
+            self.pending.insert(0, Entry { time_us, clock_error_us: 0, node: Node::Supervisor, event });
+        }
+        let sources = self.sources.iter().zip(&layout.is_silent).filter(|(_, is_silent)| !**is_silent);
+        self.consume_entries(sources.map(|(source, _)| source.watermark_us).min().unwrap_or_default());
+    }
+
+    /// A silent machine may still deliver its entries. If it has lost them, its gateway's next process says so.
+    fn add_machine_gaps(&mut self, layout: &MachineLayout) {
+        self.is_gateway_silent.resize(layout.gateway_machines.len(), false);
+        for (index, &machine) in layout.gateway_machines.iter().enumerate() {
+            let (node, cause, is_silent) =
+                (Node::Gateway(index as u16), GapCause::Pause, layout.is_silent[machine]);
+            match (std::mem::replace(&mut self.is_gateway_silent[index], is_silent), is_silent) {
+                (false, true) => self.start_gap(node, cause, self.sources[machine].watermark_us),
+                (true, false) => {
+                    self.add_event(self.sources[machine].watermark_us, node, Event::GapEnd { cause })
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn consume_entries(&mut self, watermark_us: u64) {
+        // The sort is stable, and precedes the delay, so late entries keep their order.
+        self.pending.sort_by_key(|entry| entry.time_us);
+        let previous_us = self.watermark_us;
+        self.watermark_us = watermark_us.max(previous_us);
+        let entry_count = self.pending.partition_point(|entry| entry.time_us <= self.watermark_us);
+        let mut bytes = Vec::new();
+        for mut entry in self.pending.drain(..entry_count) {
+            delay_entry(&mut entry, previous_us);
+            entry.encode_binary(&mut bytes);
+            if let Event::Selection { fault } = entry.event {
+                *self.selection_counts.entry(fault).or_default() += 1;
+            }
+        }
+        self.pending.shrink_to(2 * entry_count);
+        self.store.append_bytes(&bytes);
+    }
+}

@@ -1,0 +1,223 @@
+//! Collects the trace of the app's requests. `journal/trace-recording.md` has the reasons.
+//!
+//! Each supervisor drains its nodes' buffers (`machine`). The coordinator reads every machine's entries by offset and
+//! converts their times (`source`), merges them (`collected`), and keeps the latest on disk (`store`).
+
+mod collected;
+mod machine;
+mod routes;
+mod source;
+mod store;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+use wildgate_control::settings::Settings;
+use wildgate_control::{Effect, FaultRecord, Role};
+use wildgate_node::data_dir::DataDir;
+use wildgate_node::get_unix_time_ms;
+use wildgate_node::tracer::get_monotonic_time_us;
+use wildgate_trace::{Event, FaultEffect, FaultId, Node};
+
+use self::collected::{CollectedTrace, MachineLayout, MachinePage};
+use self::machine::PageQuery;
+pub(crate) use self::machine::{MachineTrace, ProcessTrace};
+pub(crate) use self::routes::{MACHINE_TRACE_PATH, get_machine_trace, get_trace};
+use self::store::TraceStore;
+use crate::Supervisor;
+
+const DRAIN_INTERVAL: Duration = Duration::from_millis(250);
+/// The coordinator of several machines collects at every so many drains.
+const REMOTE_COLLECTION_PERIOD: u64 = 4;
+/// After this time, a collection goes on without a machine. It waits `SILENT_MACHINE_TIMEOUT` for one that was silent.
+const MACHINE_TIMEOUT: Duration = Duration::from_secs(2);
+const SILENT_MACHINE_TIMEOUT: Duration = Duration::from_millis(100);
+/// A request for a page stays open across collections for this long.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct PageRequest {
+    task: Option<JoinHandle<Option<MachinePage>>>,
+    is_silent: bool,
+}
+
+#[derive(Default)]
+struct CollectionState {
+    /// By machine.
+    requests: Vec<PageRequest>,
+    /// The faults whose start is in the trace, and whether their end is.
+    traced_faults: BTreeMap<FaultId, bool>,
+}
+
+pub(crate) struct TraceCollector {
+    pub collected: Arc<Mutex<CollectedTrace>>,
+    /// Held during a collection.
+    state: tokio::sync::Mutex<CollectionState>,
+}
+
+impl TraceCollector {
+    pub fn new(settings: &Settings, data_dir: &DataDir) -> Self {
+        let machine_count = settings.placement.hosts.len();
+        let store = TraceStore::new(data_dir.get_trace_dir(), machine::TRACE_LIMIT);
+        let requests = std::iter::repeat_with(PageRequest::default).take(machine_count).collect();
+        Self {
+            collected: Arc::new(CollectedTrace::new(store, machine_count).into()),
+            state: CollectionState { requests, ..CollectionState::default() }.into(),
+        }
+    }
+}
+
+impl PageRequest {
+    async fn wait_for_page(&mut self) -> Option<MachinePage> {
+        let duration = if self.is_silent { SILENT_MACHINE_TIMEOUT } else { MACHINE_TIMEOUT };
+        let result = timeout(duration, self.task.as_mut()?).await;
+        self.task.take_if(|_| result.is_ok());
+        let page = result.ok().and_then(|result| result.ok().flatten());
+        self.is_silent = page.is_none();
+        page
+    }
+}
+
+/// Faults that the network tolerates delay nothing by themselves.
+fn classify_fault(record: &FaultRecord, fault_limit: usize) -> Option<FaultEffect> {
+    let exceeds_limit = record.targets.len() > fault_limit;
+    match record.fault.effect {
+        Effect::Crash { .. } | Effect::Pause | Effect::Partition { .. } | Effect::Delay(_)
+            if exceeds_limit =>
+        {
+            Some(FaultEffect::DelaysCommits)
+        }
+        Effect::BeaconStall { .. } | Effect::BeaconDelay(_) | Effect::BeaconEquivocation { .. }
+            if record.targets.len() > 1 =>
+        {
+            Some(FaultEffect::DelaysRounds)
+        }
+        Effect::BeaconDrift { offset, drift_ms_per_s }
+            if record.targets.len() > 1 && (offset.milliseconds > 0 || drift_ms_per_s > 0.0) =>
+        {
+            Some(FaultEffect::DelaysRounds)
+        }
+        Effect::GatewayCrash { .. } => Some(FaultEffect::CrashesGateway),
+        _ => None,
+    }
+}
+
+impl Supervisor {
+    /// Never returns.
+    pub(crate) async fn collect_periodically(&self) -> anyhow::Result<()> {
+        for drain_index in 1_u64.. {
+            sleep(DRAIN_INTERVAL).await;
+            if !self.get_settings().is_spread() || drain_index.is_multiple_of(REMOTE_COLLECTION_PERIOD) {
+                self.collect_trace().await;
+            } else {
+                self.environment.trace.drain_buffers();
+            }
+        }
+        Ok(())
+    }
+
+    /// The coordinator consumes what the nodes have recorded before the call. It is cancel-safe.
+    pub(crate) async fn collect_trace(&self) {
+        let state = &mut *self.trace.state.lock().await;
+        if self.state.lock().links.get_coordinator().is_some() {
+            self.environment.trace.drain_buffers();
+            return;
+        }
+        self.trace_faults(&mut state.traced_faults);
+        let end_us = get_monotonic_time_us();
+        while self.trace.collected.lock().watermark_us < end_us {
+            self.collect_pages(&mut state.requests, end_us).await;
+        }
+        let (mut state, collected) = (self.state.lock(), self.trace.collected.lock());
+        for record in state.fault_log.iter_mut() {
+            let selection_count = collected.selection_counts.get(&record.id).copied().unwrap_or_default();
+            record.request_count = record.request_count.map(|count| count.max(selection_count));
+        }
+    }
+
+    /// Consumes one page of each machine whose watermark is before `end_us`.
+    async fn collect_pages(&self, requests: &mut [PageRequest], end_us: u64) {
+        let (own_machine, trace) = (self.get_settings().machine, self.environment.trace.clone());
+        let coordinator_id = trace.instance_id;
+        let create_query = move |collected: &CollectedTrace, machine: usize| {
+            let source = Some(&collected.sources[machine]).filter(|source| source.watermark_us < end_us)?;
+            Some(PageQuery {
+                instance_id: source.instance_id,
+                offset: source.offset,
+                coordinator_id,
+                finding_count: 0,
+            })
+        };
+        for (machine, request) in requests.iter_mut().enumerate() {
+            if machine != own_machine && request.task.is_none() {
+                let query = create_query(&self.trace.collected.lock(), machine);
+                request.task = query.map(|query| tokio::spawn(self.fetch_page(machine, &query)));
+            }
+        }
+        let pages = join_all(requests.iter_mut().map(PageRequest::wait_for_page)).await;
+        let gateways = self.get_settings().scenario.list_identities(Role::Gateway);
+        let find_machine = |gateway| self.addresses.get_machine(gateway, &self.state.lock().plan.lasting);
+        let layout = MachineLayout {
+            is_silent: requests.iter().map(|request| request.is_silent).collect(),
+            gateway_machines: gateways.map(find_machine).collect(),
+        };
+        let collected = self.trace.collected.clone();
+        // Under load this takes milliseconds, and it writes to the disk.
+        let add_pages = move || {
+            let collected = &mut *collected.lock();
+            let page = create_query(collected, own_machine).map(|query| trace.read_page(&query));
+            let own_page = page.map(|page| MachinePage { machine: own_machine, page, round_trip_us: None });
+            collected.add_pages(pages.into_iter().flatten().chain(own_page).collect(), &layout);
+        };
+        tokio::task::spawn_blocking(add_pages).await.expect("the runtime outlives its tasks");
+    }
+
+    fn fetch_page(
+        &self,
+        machine: usize,
+        query: &PageQuery,
+    ) -> impl Future<Output = Option<MachinePage>> + use<> {
+        let request = self.http.post(self.addresses.get_control_url(machine) + MACHINE_TRACE_PATH);
+        let request =
+            request.bearer_auth(&self.get_settings().control_token).json(query).timeout(PAGE_TIMEOUT);
+        async move {
+            let send_us = get_monotonic_time_us();
+            let response = request.send().await.ok()?.error_for_status().ok()?;
+            let round_trip_us = Some(send_us..=get_monotonic_time_us());
+            let page = borsh::from_slice(&response.bytes().await.ok()?).ok()?;
+            Some(MachinePage { machine, page, round_trip_us })
+        }
+    }
+
+    fn trace_faults(&self, traced_faults: &mut BTreeMap<FaultId, bool>) {
+        let fault_limit = self.get_settings().scenario.get_fault_limit().into();
+        let (now_us, now_unix_ms) = (get_monotonic_time_us(), get_unix_time_ms());
+        let (state, mut collected) = (self.state.lock(), self.trace.collected.lock());
+        let mut add_event = |unix_ms: u64, event| {
+            let time_us = now_us.saturating_sub(now_unix_ms.saturating_sub(unix_ms) * 1_000);
+            collected.add_event(time_us, Node::Supervisor, event);
+        };
+        let previous_faults = std::mem::take(traced_faults);
+        for record in &state.fault_log {
+            let (fault, was_ended) = (record.id, previous_faults.get(&record.id));
+            if was_ended.is_none() {
+                let (description, effect) = (record.to_string(), classify_fault(record, fault_limit));
+                add_event(record.start_unix_ms, Event::FaultStart { fault, description, effect });
+            }
+            if let Some(end_unix_ms) = record.end_unix_ms.filter(|_| was_ended != Some(&true)) {
+                add_event(end_unix_ms.max(record.start_unix_ms), Event::FaultEnd { fault });
+            }
+            traced_faults.insert(fault, record.end_unix_ms.is_some());
+        }
+    }
+
+    /// For an event that the coordinator learns of through its control API.
+    pub(crate) fn record_event(&self, event: Event) {
+        self.trace.collected.lock().add_event(get_monotonic_time_us(), Node::Supervisor, event);
+    }
+}
