@@ -59,5 +59,9 @@ def test_each_operation_answers_as_documented(tmp_path: Path) -> None:
                 headers={"Authorization": f"Bearer {descriptor['control_token']}"},
                 method=method.upper(),
             )
-            schema = operation["responses"]["200"]["content"]["application/json"]["schema"]
-            OAS30Validator(schema | {"components": document["components"]}).validate(read_json(request))
+            with urllib.request.urlopen(request) as response:
+                media_type, text = response.headers.get_content_type(), response.read().decode()
+                assert all(name in response.headers for name in operation["responses"]["200"].get("headers", {}))
+            schema = operation["responses"]["200"]["content"][media_type]["schema"]
+            value = json.loads(text) if media_type == "application/json" else text
+            OAS30Validator(schema | {"components": document["components"]}).validate(value)
