@@ -72,15 +72,29 @@ impl DrawSummary {
     }
 }
 
+pub(crate) fn describe_repeated_id(first_position: u64, second_position: u64, id: &str) -> String {
+    format!(
+        "The draws at positions {first_position} and {second_position} have the same key and the id {id:?}"
+    )
+}
+
+/// Each has a position and a round.
+pub(crate) fn describe_redraw(first: (u64, u64), second: (u64, u64)) -> String {
+    format!(
+        "The draw at position {} on round {} repeats the one at position {} on round {}, which was pending and overdue",
+        second.0, second.1, first.0, first.1
+    )
+}
+
 pub(crate) fn create_repeated_id_finding(first: Position, second: Position, id: &str) -> Finding {
-    let event = format!("The draws at positions {first} and {second} have the same key and the id {id:?}");
-    Finding::new(FindingName::RepeatedDrawId, [first.0, second.0], event)
+    Finding::new(
+        FindingName::RepeatedDrawId,
+        [first.0, second.0],
+        describe_repeated_id(first.0, second.0, id),
+    )
 }
 
 pub(crate) fn create_redraw_finding(first: (Position, Round), second: (Position, Round)) -> Finding {
-    let event = format!(
-        "The draw at position {} on round {} repeats the one at position {} on round {}, which was pending and overdue",
-        second.0, second.1, first.0, first.1
-    );
-    Finding::new(FindingName::Redraw, [first.0.0, second.0.0], event)
+    let [first, second] = [first, second].map(|(position, round)| (position.0, round.0));
+    Finding::new(FindingName::Redraw, [first.0, second.0], describe_redraw(first, second))
 }

@@ -5,7 +5,10 @@ use std::fmt;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize};
+use wildgate_payload::write_positioned_record;
+use wildgate_trace::Entry;
 use wildgate_types::names::Name;
+use wildgate_types::{Height, Position};
 
 /// A list has at most this many findings of one name.
 pub const MAX_FINDING_COUNT: usize = 100;
@@ -43,6 +46,14 @@ pub enum FindingName {
     UnverifiedRead,
     /// The app repeated a refused request many times before its `Retry-After` had passed
     RetryStorm,
+    /// The app waited for an overdue draw, and never got its outcome
+    AbandonedDraw,
+    /// After an unknown outcome, the app sent a draw again without `allow_late`, or on another round
+    UnsafeDrawRetry,
+    /// The app sent the first attempt of a draw with `allow_late`
+    NeedlessAllowLate,
+    /// The app resumed a stream beyond a record that it had not received
+    SkippedEvents,
 }
 
 impl<'de> Deserialize<'de> for FindingName {
@@ -74,6 +85,16 @@ impl FindingName {
             Self::RetryStorm => {
                 "After a 429 or 503, wait for the time in Retry-After before the next attempt."
             }
+            Self::AbandonedDraw => {
+                "Keep waiting until the draw is ready, because a refund lets whoever delays a round cancel its outcome."
+            }
+            Self::UnsafeDrawRetry => {
+                "After an unknown outcome, resend the same record with the same Idempotency-Key and allow_late=true."
+            }
+            Self::NeedlessAllowLate => {
+                "Set allow_late only after an unknown outcome, so that a draw on a public round is refused."
+            }
+            Self::SkippedEvents => "Resume a stream with the id of its last complete event in Last-Event-ID.",
         }
     }
 }
@@ -97,6 +118,13 @@ pub struct Finding {
     pub records: Vec<String>,
     /// The test that used `key` at that time.
     pub test: Option<String>,
+    /// What the trace does not show about a suspected finding; `None` for a proven one.
+    #[serde(default)]
+    pub open_fact: Option<String>,
+    /// The trace entries of its requests, each write with its first 10 records.
+    #[serde(default)]
+    #[schemars(with = "Vec<BTreeMap<String, serde_json::Value>>")]
+    pub requests: Vec<Entry>,
 }
 
 impl Finding {
@@ -117,6 +145,8 @@ impl Finding {
             time_unix_ms: None,
             records: Vec::new(),
             test: None,
+            open_fact: None,
+            requests: Vec::new(),
         }
     }
 
@@ -132,6 +162,7 @@ impl Finding {
         text.extend(self.key.iter().map(|key| format!(" Key: {key:?}.")));
         text.extend(self.test.iter().map(|test| format!(" Test: {test:?}.")));
         text.extend(self.fault.iter().map(|fault| format!(" Provoked by {fault}.")));
+        text.extend(self.open_fact.iter().map(|fact| format!(" The trace does not show {fact}.")));
         text
     }
 }
@@ -141,16 +172,32 @@ pub(crate) fn cut_record(text: &[u8]) -> String {
     text[..text.floor_char_boundary(MAX_RECORD_BYTES)].to_owned()
 }
 
+/// `text` is canonical.
+pub(crate) fn format_record(position: u64, height: u64, text: impl AsRef<[u8]>) -> String {
+    let mut output = Vec::new();
+    write_positioned_record(
+        &mut output,
+        Position(position),
+        Height(height),
+        cut_record(text.as_ref()).as_bytes(),
+    );
+    cut_record(&output)
+}
+
 /// The body of `GET {control_url}/v1/findings`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default)]
 pub struct FindingList {
-    /// At most 100 of one name, in the order of their first positions.
+    /// The proven findings: at most 100 of one name, in the order of their first positions.
     pub findings: Vec<Finding>,
     /// The number of findings of each name, including those that are not listed.
     #[schemars(with = "BTreeMap<String, u64>")]
     pub finding_counts: BTreeMap<FindingName, u64>,
-    /// The requests that may be a defect, and could not be checked.
+    /// The findings that depend on a fact which the trace does not show, as `findings` lists them.
+    pub suspected_findings: Vec<Finding>,
+    #[schemars(with = "BTreeMap<String, u64>")]
+    pub suspected_counts: BTreeMap<FindingName, u64>,
+    /// The parts of the trace that are lost, each of which may have had a defect.
     pub unchecked_request_count: u64,
     /// The part of `unchecked_request_count` whose record keys are lost. It is the same for every `key`.
     pub unattributed_request_count: u64,
@@ -158,23 +205,59 @@ pub struct FindingList {
 
 impl FindingList {
     pub fn add_finding(&mut self, finding: Finding) {
-        let count = self.finding_counts.entry(finding.name).or_default();
+        self.add_lazy_finding(finding.name, finding.open_fact.is_some(), || finding);
+    }
+
+    /// `create_finding` is called only if the list has space for it.
+    pub(crate) fn add_lazy_finding(
+        &mut self,
+        name: FindingName,
+        is_suspected: bool,
+        create_finding: impl FnOnce() -> Finding,
+    ) {
+        let (findings, counts) = match is_suspected {
+            true => (&mut self.suspected_findings, &mut self.suspected_counts),
+            false => (&mut self.findings, &mut self.finding_counts),
+        };
+        let count = counts.entry(name).or_default();
         *count += 1;
         if *count <= MAX_FINDING_COUNT as u64 {
+            let finding = create_finding();
             let get_order = |finding: &Finding| (finding.positions.first().copied(), finding.name);
-            let index = self.findings.partition_point(|other| get_order(other) <= get_order(&finding));
-            self.findings.insert(index, finding);
+            let index = findings.partition_point(|other| get_order(other) <= get_order(&finding));
+            findings.insert(index, finding);
         }
     }
 
+    /// The proven ones.
     pub fn count_findings(&self) -> u64 {
         self.finding_counts.values().sum()
     }
 
-    /// Each name with its total count and its listed findings.
-    pub fn list_groups(&self) -> impl Iterator<Item = (FindingName, u64, Vec<&Finding>)> {
-        self.finding_counts.iter().map(|(&name, &count)| {
-            (name, count, self.findings.iter().filter(|finding| finding.name == name).collect())
+    pub fn count_suspected(&self) -> u64 {
+        self.suspected_counts.values().sum()
+    }
+
+    /// The proven findings, and then the suspected ones.
+    pub fn list_all(&self) -> impl Iterator<Item = &Finding> {
+        self.findings.iter().chain(&self.suspected_findings)
+    }
+
+    pub fn list_all_mut(&mut self) -> impl Iterator<Item = &mut Finding> {
+        self.findings.iter_mut().chain(&mut self.suspected_findings)
+    }
+
+    /// The groups of proven findings, and then those of suspected ones.
+    pub fn list_groups(&self) -> impl Iterator<Item = FindingGroup<'_>> {
+        let levels = [
+            (false, &self.finding_counts, &self.findings),
+            (true, &self.suspected_counts, &self.suspected_findings),
+        ];
+        levels.into_iter().flat_map(|(is_suspected, counts, findings)| {
+            counts.iter().map(move |(&name, &count)| {
+                let findings = findings.iter().filter(|finding| finding.name == name).collect();
+                FindingGroup { name, is_suspected, count, findings }
+            })
         })
     }
 
@@ -194,12 +277,22 @@ impl FindingList {
     }
 }
 
+/// The findings with one name and level.
+pub struct FindingGroup<'a> {
+    pub name: FindingName,
+    pub is_suspected: bool,
+    /// It includes those that are not listed.
+    pub count: u64,
+    pub findings: Vec<&'a Finding>,
+}
+
 /// For a terminal: each name with its fix and its first findings. Every line ends with a line break.
 impl fmt::Display for FindingList {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         const MAX_PRINTED_COUNT: usize = 5;
-        for (name, count, findings) in self.list_groups() {
-            writeln!(formatter, "finding {name} ({count}): {}", name.describe_fix())?;
+        for FindingGroup { name, is_suspected, count, findings } in self.list_groups() {
+            let level = if is_suspected { "suspected" } else { "finding" };
+            writeln!(formatter, "{level} {name} ({count}): {}", name.describe_fix())?;
             for finding in findings.iter().take(MAX_PRINTED_COUNT) {
                 writeln!(formatter, "  {}", finding.describe_event())?;
             }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use wildgate_api::Receipt;
-use wildgate_payload::{DecodedBatch, RecordFields, write_positioned_record};
+use wildgate_payload::{DecodedBatch, RecordFields};
 use wildgate_types::{Height, Position, Round};
 
 use crate::finding::{MAX_POSITION_COUNT, MAX_RECORD_COUNT, cut_record};
@@ -335,7 +335,5 @@ impl LocatedRecords<'_> {
 
 /// As `GET /v1/records` shows it, and cut for a finding.
 pub(crate) fn format_record(position: Position, height: Height, text: &[u8]) -> String {
-    let mut output = Vec::new();
-    write_positioned_record(&mut output, position, height, cut_record(text).as_bytes());
-    cut_record(&output)
+    crate::finding::format_record(position.0, height.0, text)
 }

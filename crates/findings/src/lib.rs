@@ -7,6 +7,7 @@
 //! A finding follows from the requests that concern one write or draw, and no rule reports without them.
 //! `docs/findings.md` states the rules for users.
 
+mod checker;
 mod clocks;
 mod draw;
 mod finding;
@@ -20,8 +21,9 @@ mod settings;
 mod storm;
 mod summary;
 
+pub use crate::checker::Checker;
 pub use crate::clocks::{ClockOffset, NodeClocks};
-pub use crate::finding::{Finding, FindingList, FindingName, MAX_FINDING_COUNT};
+pub use crate::finding::{Finding, FindingGroup, FindingList, FindingName, MAX_FINDING_COUNT};
 pub use crate::inquiry::{
     BetProbe, CopySearch, DrawWait, INQUIRY_PATH, Inquiry, InquiryAnswer, LocatedRecords, REPLICATION_PATH,
     ReadProbe, ReadSummary, RecordCopy, UnseenDraw, WriteDescription,

@@ -2,12 +2,20 @@
 
 use std::collections::BTreeMap;
 
+use bytesize::ByteSize;
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::RawValue;
 use wildgate_payload::RecordFields;
+use wildgate_trace::{FORMAT_VERSION, Header, RecordSummary};
 
 use crate::{FindingName, compute_fingerprint};
+
+const DEFAULT_TRACE_LIMIT: ByteSize = ByteSize::mib(64);
+
+fn is_default_limit(limit: &ByteSize) -> bool {
+    *limit == DEFAULT_TRACE_LIMIT
+}
 
 /// Adapts the findings to an app's records.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -23,6 +31,10 @@ pub struct FindingSettings {
     #[serde(deserialize_with = "deserialize_pointers")]
     #[schemars(with = "Pointers")]
     pub scope: Vec<String>,
+    /// How much of the trace of the app's requests is kept, such as "64MiB". Findings do not depend on it
+    #[schemars(with = "String")]
+    #[serde(skip_serializing_if = "is_default_limit")]
+    pub trace_limit: ByteSize,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -46,6 +58,7 @@ impl Default for FindingSettings {
             ignore_kinds: Vec::new(),
             bet_kinds: vec!["bet".to_owned()],
             scope: Vec::new(),
+            trace_limit: DEFAULT_TRACE_LIMIT,
         }
     }
 }
@@ -57,6 +70,23 @@ impl FindingSettings {
 
     pub(crate) fn is_ignored_kind(&self, kind: &str) -> bool {
         self.ignore_kinds.iter().any(|ignored| ignored == kind)
+    }
+
+    pub(crate) fn is_bet(&self, record: &RecordSummary) -> bool {
+        self.bet_kinds.iter().any(|kind| *kind == record.kind) && !self.is_ignored_kind(&record.kind)
+    }
+
+    /// The first entry of a trace with these settings.
+    pub fn create_header(&self, fault_limit: u16) -> Header {
+        Header {
+            format_version: FORMAT_VERSION,
+            fault_limit,
+            ignore: self.ignore.iter().map(ToString::to_string).collect(),
+            ignore_kinds: self.ignore_kinds.clone(),
+            bet_kinds: self.bet_kinds.clone(),
+            scope: self.scope.clone(),
+            is_truncated: false,
+        }
     }
 
     /// A hash of the value at the first pointer of `scope` that the record has.

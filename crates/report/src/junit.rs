@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quick_junit::{NonSuccessKind, Report, SerializeError, TestCase, TestCaseStatus, TestSuite};
-use wildgate_findings::{Finding, FindingName};
+use wildgate_findings::FindingGroup;
 
 use crate::format::{escape_forbidden_characters, format_count};
 use crate::history::describe_count;
@@ -44,15 +44,16 @@ fn convert_check(check: &Check, report: &RunReport) -> TestCase {
 
 /// A finding fails the CI system's view of a run only if it also fails the run.
 fn convert_findings(
-    (name, count, findings): (FindingName, u64, Vec<&Finding>),
+    FindingGroup { name, is_suspected, count, findings }: FindingGroup,
     report: &RunReport,
 ) -> TestCase {
-    let mut status = if report.fails_on_findings {
+    let mut status = if report.fails_on_findings && !is_suspected {
         TestCaseStatus::non_success(NonSuccessKind::Failure)
     } else {
         TestCaseStatus::skipped()
     };
-    status.set_type("finding");
+    let class_name = if is_suspected { "suspected_finding" } else { "finding" };
+    status.set_type(class_name);
     let lines = Vec::from_iter(findings.iter().map(|finding| finding.describe_event()));
     let first_line = lines.first().map_or("", String::as_str);
     let detail = match count {
@@ -60,7 +61,7 @@ fn convert_findings(
         _ => format!("{}, such as: {first_line} {}", format_count(count, "finding"), name.describe_fix()),
     };
     create_test_case(
-        "finding",
+        class_name,
         &name.to_string(),
         status,
         &detail,

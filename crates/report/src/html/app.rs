@@ -1,7 +1,7 @@
 //! The sections about the app's requests: its findings, and the requests that faults selected.
 
 use maud::{Markup, html};
-use wildgate_findings::Finding;
+use wildgate_findings::{Finding, FindingGroup};
 
 use super::{render_rows, render_text, render_word};
 use crate::RunReport;
@@ -34,6 +34,7 @@ fn render_finding(finding: &Finding) -> [Markup; 5] {
         render_optional(finding.key.as_ref()),
         html! {
             p { (finding.get_event()) }
+            @if let Some(fact) = &finding.open_fact { p { "The trace does not show " (fact) "." } }
             @if let Some(key) = &finding.idempotency_key { p.muted { "Idempotency-Key: " (key) } }
             @for record in &finding.records { pre { (record) } }
         },
@@ -45,12 +46,13 @@ fn render_finding(finding: &Finding) -> [Markup; 5] {
 pub(super) fn render_findings(report: &RunReport) -> Markup {
     const HEADING: &str = "Findings about the app";
     html! {
-        @if report.findings.count_findings() > 0 {
+        @if report.findings.list_groups().next().is_some() {
             section.panel aria-label=(HEADING) {
                 h2 { (HEADING) }
-                @for (name, count, findings) in report.findings.list_groups() {
-                    details open[count <= MAX_EXPANDED_FINDING_COUNT] {
-                        summary { span.badge.warning { (name) } " " (format_count(count, "finding")) ". " (name.describe_fix()) }
+                @for FindingGroup { name, is_suspected, count, findings } in report.findings.list_groups() {
+                    details open[!is_suspected && count <= MAX_EXPANDED_FINDING_COUNT] {
+                        @let noun = if is_suspected { "suspected finding" } else { "finding" };
+                        summary { span.badge.warning[!is_suspected] { (name) } " " (format_count(count, noun)) ". " (name.describe_fix()) }
                         (render_rows(["Test", "Key", "Detail", "Positions", "Provoked by"], findings.iter().copied().map(render_finding)))
                         (render_omission(findings.len(), count))
                     }

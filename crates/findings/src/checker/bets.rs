@@ -1,0 +1,141 @@
+//! `bet_after_draw`: a bet's first attempt arrived after a draw on its scope was saved (if scheduled, due) and before
+//! it was ready. It is suspected if its arrival is too uncertain, or if it may be the retry of another attempt.
+
+use serde_json::Value;
+use wildgate_trace::{GapCause, RecordSummary};
+
+use super::attempts::{AttemptTable, FirstAttempt, SavedWrite};
+use super::context::{Context, GAP_BACKOFF_US};
+use super::draws::{LoggedRecord, SavedDraw};
+use super::report::{OpenFact, Report};
+use super::{ARRIVAL_TOLERANCE_US, SECOND_US};
+use crate::FindingName;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Timing {
+    Timely,
+    Uncertain,
+    Late,
+}
+
+#[derive(Clone)]
+pub(super) struct Bet {
+    record: LoggedRecord,
+    first: FirstAttempt,
+    /// Of the equal bets that were not saved, and whose retry this one may be.
+    other_attempts: Vec<FirstAttempt>,
+}
+
+fn judge_attempt(FirstAttempt { arrival, seen_height }: FirstAttempt, draw: &SavedDraw) -> Timing {
+    let has_seen_draw = !draw.is_scheduled && seen_height >= draw.record.height;
+    let is_pending = draw.readiness.is_none_or(|readiness| arrival.latest_us < readiness.time.earliest_us);
+    // A bet on the next hand may follow the outcome at once.
+    let is_ready = draw.readiness.is_some_and(|readiness| {
+        seen_height >= readiness.height
+            || (!is_pending
+                && arrival.earliest_us.saturating_add(ARRIVAL_TOLERANCE_US) >= readiness.time.latest_us)
+    });
+    if is_ready || (!has_seen_draw && arrival.latest_us <= draw.closing_time.earliest_us) {
+        Timing::Timely
+    } else if is_pending && (has_seen_draw || arrival.earliest_us > draw.closing_time.latest_us) {
+        Timing::Late
+    } else {
+        Timing::Uncertain
+    }
+}
+
+/// Whether the `data` of both has a member with one name and two values, as the ids of two hands would be.
+fn has_conflicting_data(records: [&RecordSummary; 2]) -> bool {
+    let parse_text = |record: &RecordSummary| serde_json::from_str::<Value>(record.text.as_ref()?).ok();
+    let [Some(bet), Some(draw)] = records.map(parse_text) else { return false };
+    let mut members = bet["data"].as_object().into_iter().flatten();
+    members.any(|(name, value)| draw["data"].get(name).is_some_and(|other| other != value))
+}
+
+impl Bet {
+    pub fn new(record: LoggedRecord, saved: &SavedWrite, attempts: &AttemptTable) -> Self {
+        let (first, writes) = attempts.find_first_attempts(saved, record.get_summary());
+        Self { first, other_attempts: writes.iter().map(|write| write.first).collect(), record }
+    }
+
+    pub fn get_earliest_time(&self) -> u64 {
+        self.other_attempts
+            .iter()
+            .map(|attempt| attempt.arrival.earliest_us)
+            .fold(self.first.arrival.earliest_us, u64::min)
+    }
+
+    fn judge_timing(&self, draw: &SavedDraw) -> Timing {
+        let timing = judge_attempt(self.first, draw);
+        match self.other_attempts.iter().all(|attempt| judge_attempt(*attempt, draw) == timing) {
+            _ if self.record.position <= draw.record.position
+                || self.record.exchange.write_id == draw.record.exchange.write_id =>
+            {
+                Timing::Timely
+            }
+            true => timing,
+            false => Timing::Uncertain,
+        }
+    }
+
+    /// The position of the first of `draws` for which it is late or, without one, may be.
+    pub fn select_draw<'a>(&self, draws: impl Iterator<Item = &'a SavedDraw>) -> Option<u64> {
+        let mut uncertain_position = None;
+        for draw in draws {
+            match self.judge_timing(draw) {
+                Timing::Late => return Some(draw.record.position),
+                Timing::Uncertain => _ = uncertain_position.get_or_insert(draw.record.position),
+                Timing::Timely => {}
+            }
+        }
+        uncertain_position
+    }
+
+    /// `None` if it is timely.
+    fn judge_bet(&self, draw: &SavedDraw, context: &Context) -> Option<OpenFact> {
+        let (exchange, timing) = (&self.record.exchange, self.judge_timing(draw));
+        let start_us = self.first.arrival.earliest_us.saturating_sub(GAP_BACKOFF_US);
+        // A gateway records the requests of its pause when that ends.
+        let may_hide_attempt = context
+            .list_gaps(start_us..draw.closing_time.latest_us.saturating_add(ARRIVAL_TOLERANCE_US))
+            .any(|gap| {
+                gap.cause != GapCause::Pause
+                    || (gap.node != exchange.node
+                        && gap.times_us.end.saturating_add(SECOND_US) > exchange.time_us)
+            });
+        let records = [&self.record, &draw.record].map(LoggedRecord::get_summary);
+        Some(match timing {
+            Timing::Timely => return None,
+            Timing::Uncertain if judge_attempt(self.first, draw) == timing => {
+                Some("whether the bet arrived while the draw was pending")
+            }
+            Timing::Uncertain => Some("whether the bet is the retry of an equal one that was not saved"),
+            Timing::Late if may_hide_attempt => {
+                Some("whether an earlier attempt found a gateway down, or was never read")
+            }
+            Timing::Late if context.settings.scope.is_empty() && has_conflicting_data(records) => Some(
+                "whether the bet and the draw belong to one hand, since their data differs and no scope is set",
+            ),
+            Timing::Late => None,
+        })
+    }
+}
+
+/// One finding has all proven bets on `draw` or, without one, all suspected ones.
+pub(super) fn report_late_bets(draw: &SavedDraw, report: &mut Report) {
+    let mut bets =
+        Vec::from_iter(draw.bets.iter().filter_map(|bet| Some((bet.judge_bet(draw, report.context)?, bet))));
+    bets.sort_by_key(|(open_fact, bet)| (open_fact.is_some(), bet.record.position));
+    let Some(&(open_fact, first)) = bets.first() else { return };
+    bets.retain(|(other, _)| other.is_some() == open_fact.is_some());
+    let name = FindingName::BetAfterDraw;
+    report.add_finding((name, open_fact), first.record.get_summary().key.as_deref(), |context| {
+        let event = format!(
+            "The bet at position {} was first sent after the draw at position {} on its key was saved, while that draw was pending",
+            first.record.position, draw.record.position
+        );
+        let positions = bets.iter().map(|(_, bet)| bet.record.position).chain([draw.record.position]);
+        let finding = first.record.create_finding((name, event, positions.collect()), &[&draw.record], context);
+        draw.complete_finding(finding, first.first.arrival.latest_us, context)
+    });
+}

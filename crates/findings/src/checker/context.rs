@@ -1,0 +1,188 @@
+//! What the trace says apart from requests: gaps, faults, tests, the wall clock and the app's exit.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use wildgate_trace::{Event, FaultEffect, FaultId, GapCause, Node};
+use wildgate_types::names::matches_pattern;
+
+use super::SECOND_US;
+use super::exchange::{Bounds, Exchange};
+use crate::FindingSettings;
+
+/// The app's backoff after attempts that a gap has hidden is at most this.
+pub(super) const GAP_BACKOFF_US: u64 = 30 * SECOND_US;
+const OPEN_END_US: u64 = u64::MAX;
+
+pub(super) struct Gap {
+    pub node: Node,
+    pub cause: GapCause,
+    pub times_us: Range<u64>,
+    /// The `GapStart` entries without a `GapEnd`.
+    depth: u32,
+}
+
+struct Fault {
+    description: String,
+    effect: Option<FaultEffect>,
+    times_us: Range<u64>,
+}
+
+struct Test {
+    name: String,
+    keys: Vec<String>,
+    end_us: u64,
+}
+
+pub(super) struct Context {
+    pub settings: FindingSettings,
+    pub fault_limit: u16,
+    pub gaps: Vec<Gap>,
+    pub exit_us: Option<u64>,
+    faults: BTreeMap<FaultId, Fault>,
+    tests: Vec<Test>,
+    /// The times of each `Clock` entry that changes the offset between the two clocks.
+    clock_readings: Vec<(u64, u64)>,
+}
+
+impl Context {
+    pub fn new(settings: FindingSettings, fault_limit: u16) -> Self {
+        let (gaps, exit_us, faults, tests, clock_readings) = Default::default();
+        Self { settings, fault_limit, gaps, exit_us, faults, tests, clock_readings }
+    }
+
+    pub fn apply_event(&mut self, node: Node, time: Bounds, event: Event) {
+        let time_us = time.latest_us;
+        match event {
+            Event::Header(header) if header.is_truncated => self.add_gap(node, GapCause::LostEntries, time),
+            Event::Clock { unix_ms }
+                if self.convert_time(time_us).is_none_or(|ms| ms.abs_diff(unix_ms) > 1) =>
+            {
+                self.clock_readings.push((time_us, unix_ms));
+            }
+            Event::GapStart { cause, age_us } => {
+                self.start_gap(node, cause, time.earliest_us.saturating_sub(age_us))
+            }
+            Event::GapEnd { cause } => self.end_gap(node, cause, time_us),
+            Event::FaultStart { fault, description, effect } => {
+                self.faults.insert(fault, Fault { description, effect, times_us: time_us..OPEN_END_US });
+            }
+            Event::FaultEnd { fault } => {
+                _ = self.faults.entry(fault).and_modify(|fault| fault.times_us.end = time_us)
+            }
+            Event::Test { name, keys, .. } => self.tests.push(Test { name, keys, end_us: time_us }),
+            Event::AppExit => _ = self.exit_us.get_or_insert(time_us),
+            _ => {}
+        }
+    }
+
+    pub fn note_request(&mut self, exchange: &Exchange) {
+        self.exit_us.take_if(|exit_us| exchange.arrival.earliest_us > *exit_us);
+    }
+
+    pub fn add_gap(&mut self, node: Node, cause: GapCause, time: Bounds) {
+        self.start_gap(node, cause, time.earliest_us);
+        self.end_gap(node, cause, time.latest_us);
+    }
+
+    fn start_gap(&mut self, node: Node, cause: GapCause, mut start_us: u64) {
+        if cause == GapCause::Crash {
+            // The requests that were waiting in the process's sockets are lost with it.
+            let open_gaps = self.gaps.iter_mut().filter(|gap| gap.node == node && gap.depth > 0);
+            for gap in open_gaps.filter(|gap| matches!(gap.cause, GapCause::Pause | GapCause::UnreadBytes)) {
+                (gap.depth, gap.times_us.end) = (0, start_us);
+                start_us = start_us.min(gap.times_us.start);
+            }
+        }
+        let is_nested = cause == GapCause::UnreadBytes;
+        // No rule can tell gaps that are this close from one.
+        let merge_distance_us = if is_nested { GAP_BACKOFF_US } else { 0 };
+        match self.gaps.iter_mut().rfind(|gap| (gap.node, gap.cause) == (node, cause)) {
+            Some(gap) if start_us < gap.times_us.end.saturating_add(merge_distance_us) => {
+                gap.times_us = gap.times_us.start.min(start_us)..OPEN_END_US;
+                gap.depth = if is_nested { gap.depth + 1 } else { 1 };
+            }
+            _ => self.gaps.push(Gap { node, cause, times_us: start_us..OPEN_END_US, depth: 1 }),
+        }
+    }
+
+    fn end_gap(&mut self, node: Node, cause: GapCause, end_us: u64) {
+        if let Some(gap) =
+            self.gaps.iter_mut().rfind(|gap| (gap.node, gap.cause) == (node, cause) && gap.depth > 0)
+        {
+            gap.depth -= 1;
+            gap.times_us.end = if gap.depth == 0 { end_us } else { OPEN_END_US };
+        }
+    }
+
+    /// The gaps in the gateways' requests that overlap `times_us`, in the order of their entries.
+    pub fn list_gaps(&self, times_us: Range<u64>) -> impl Iterator<Item = &Gap> {
+        self.gaps.iter().filter(move |gap| {
+            matches!(gap.node, Node::Gateway(_) | Node::Supervisor)
+                && gap.times_us.start < times_us.end
+                && times_us.start < gap.times_us.end
+        })
+    }
+
+    pub fn has_lost_entries(&self, times_us: Range<u64>) -> bool {
+        self.list_gaps(times_us).any(|gap| gap.cause == GapCause::LostEntries)
+    }
+
+    /// The earliest start of a gateway's pause that has not ended.
+    pub fn find_pause_start(&self) -> Option<u64> {
+        let open_gaps = self.list_gaps(OPEN_END_US - 1..OPEN_END_US);
+        open_gaps.filter(|gap| gap.cause == GapCause::Pause).map(|gap| gap.times_us.start).min()
+    }
+
+    /// The time until which an app that sends to `node` may be pausing since `start_us`, if it pauses for up to
+    /// `pause_us`. An outage or a gateway's pause may hide its requests, and triple its backoff.
+    pub fn compute_pause_end(&self, node: Node, start_us: u64, pause_us: u64) -> u64 {
+        let hides_requests =
+            |gap: &&Gap| gap.cause == GapCause::Pause || (gap.cause == GapCause::Crash && gap.node == node);
+        let gaps = self.list_gaps(start_us..OPEN_END_US).filter(hides_requests);
+        gaps.fold(start_us.saturating_add(pause_us), |end_us, gap| {
+            let backoff_us =
+                (gap.times_us.end - start_us).saturating_mul(3).min(GAP_BACKOFF_US).max(pause_us);
+            if gap.times_us.start < end_us {
+                end_us.max(gap.times_us.end.saturating_add(backoff_us))
+            } else {
+                end_us
+            }
+        })
+    }
+
+    pub fn is_fault_active(&self, id: FaultId) -> bool {
+        self.faults.get(&id).is_some_and(|fault| fault.times_us.end == OPEN_END_US)
+    }
+
+    pub fn describe_fault(&self, id: FaultId) -> Option<String> {
+        self.faults.get(&id).map(|fault| fault.description.clone())
+    }
+
+    /// The latest fault with `effect` that was in force during `times_us`: a crash at any time, and a delay for at least half.
+    pub fn find_fault(&self, effect: FaultEffect, times_us: Range<u64>) -> Option<String> {
+        let duration_us = times_us.end.saturating_sub(times_us.start);
+        let is_cause = |fault: &&Fault| {
+            let overlap_us =
+                times_us.end.min(fault.times_us.end).checked_sub(times_us.start.max(fault.times_us.start));
+            fault.effect == Some(effect)
+                && overlap_us.is_some_and(|us| effect == FaultEffect::CrashesGateway || us >= duration_us / 2)
+        };
+        self.faults.values().rev().find(is_cause).map(|fault| fault.description.clone())
+    }
+
+    /// The Unix time in milliseconds.
+    pub fn convert_time(&self, time_us: u64) -> Option<u64> {
+        let index = self.clock_readings.partition_point(|(reading_us, _)| *reading_us <= time_us);
+        let (reading_us, unix_ms) = self.clock_readings.get(index.saturating_sub(1))?;
+        Some(unix_ms.saturating_add_signed(time_us.wrapping_sub(*reading_us).cast_signed() / 1_000))
+    }
+
+    /// The first test with `key` that ended after `time_us`.
+    pub fn find_test(&self, key: &str, time_us: u64) -> Option<String> {
+        let has_request = |test: &&Test| {
+            time_us <= test.end_us && test.keys.iter().any(|pattern| matches_pattern(pattern, key))
+        };
+        self.tests.iter().find(has_request).map(|test| test.name.clone())
+    }
+}

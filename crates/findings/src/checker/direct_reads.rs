@@ -1,0 +1,130 @@
+//! `unverified_read`: the app took data from one validator or operator, without a proof or a comparison with enough
+//! others. It is suspected for a beacon round, whose signature the app may check itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use wildgate_trace::{GapCause, Node, SmolStr};
+
+use super::context::Context;
+use super::exchange::{Exchange, Route};
+use super::report::{Description, LOST_ENTRIES, Report};
+use super::{MILLISECOND_US, RETRY_PERIOD_US};
+use crate::FindingName;
+use crate::draw::hash_value;
+
+/// The time that an app has to ask further nodes, or for a proof.
+const COMPARISON_TIME_US: u64 = 1_200 * MILLISECOND_US;
+/// One more operator than can lie.
+const OPERATOR_THRESHOLD: usize = 2;
+
+/// The key in a read's filter, the node that answered it, and its resource. One checked read covers its whole class.
+type ReadClass = (Option<SmolStr>, Node, Route);
+
+#[derive(Default)]
+pub(super) struct DirectReads {
+    /// By `is_operator` and the hash of a round or of a target's content: the last answer's time, and the nodes that gave one.
+    answers: HashMap<(bool, u64), (u64, BTreeSet<Node>)>,
+    /// The time of the last read of each node's latest round.
+    latest_reads: BTreeMap<Node, u64>,
+    /// The first read of each class with its time; `None` once the app has checked one, by a comparison or by a proof.
+    first_reads: BTreeMap<ReadClass, Option<(u64, Arc<Exchange>)>>,
+}
+
+fn is_operator(node: Node) -> bool {
+    matches!(node, Node::Operator(_))
+}
+
+impl DirectReads {
+    pub fn add_read(&mut self, exchange: &Arc<Exchange>, context: &Context) {
+        let (node, target, end) = (exchange.node, &exchange.target, exchange.end.get());
+        let resource = match target.route {
+            _ if matches!(node, Node::Gateway(_)) => return,
+            Route::Other => return,
+            Route::Stream => Route::Records,
+            Route::Draw(_) => Route::Draws,
+            route => route,
+        };
+        let time_us = end.map_or(exchange.time_us, |end| end.time_us);
+        // A new round can fall between the reads of one comparison.
+        let is_latest = exchange.request.target.ends_with("/latest");
+        self.latest_reads.extend(is_latest.then_some((node, time_us)));
+        let concurrent = self.latest_reads.iter().filter(|(other, other_us)| {
+            is_latest
+                && is_operator(**other) == is_operator(node)
+                && other_us.abs_diff(time_us) < COMPARISON_TIME_US
+        });
+        let content_hash =
+            end.and_then(|end| end.response.round).map_or_else(|| exchange.hash_read_content(), hash_value);
+        let (answer_us, nodes) = self.answers.entry((is_operator(node), content_hash)).or_default();
+        *answer_us = time_us;
+        nodes.extend(concurrent.map(|(other, _)| *other).chain([node]));
+        let threshold =
+            if is_operator(node) { OPERATOR_THRESHOLD } else { usize::from(context.fault_limit) + 1 };
+        if nodes.len() >= threshold || resource == Route::Proof {
+            self.first_reads.extend(nodes.iter().map(|node| ((target.key.clone(), *node, resource), None)));
+        } else if !target.kind.as_ref().is_some_and(|kind| context.settings.is_ignored_kind(kind)) {
+            self.first_reads
+                .entry((target.key.clone(), node, resource))
+                .or_insert_with(|| Some((time_us, exchange.clone())));
+        }
+    }
+
+    pub fn expire_reads(&mut self, now_us: u64) {
+        self.answers.retain(|_, (time_us, _)| now_us < time_us.saturating_add(RETRY_PERIOD_US));
+    }
+
+    /// One for each role and each key in a read's filter. No fault provokes it.
+    pub fn report_findings(&self, report: &mut Report) {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for ((key, node, resource), read) in &self.first_reads {
+            let has_proof = matches!(resource, Route::Records | Route::Draws)
+                && self.first_reads.contains_key(&(None, *node, Route::Proof));
+            if let Some(read) = read.as_ref().filter(|_| !has_proof) {
+                groups.entry((is_operator(*node), key.as_deref())).or_default().push(read);
+            }
+        }
+        let name = FindingName::UnverifiedRead;
+        for ((_, key), reads) in groups {
+            let first =
+                reads.iter().min_by_key(|(time_us, read)| (read.target.route == Route::Round, *time_us));
+            let Some((time_us, read)) = first else { continue };
+            if !report.is_final && report.now_us < time_us.saturating_add(COMPARISON_TIME_US) {
+                report.add_undecided(name, key);
+                continue;
+            }
+            let has_gap = report
+                .context
+                .gaps
+                .iter()
+                .any(|gap| gap.cause == GapCause::LostEntries && gap.times_us.end > *time_us);
+            let round_fact = (read.target.route == Route::Round)
+                .then_some("whether the app verifies the round's signature itself");
+            report.add_finding((name, round_fact.or(has_gap.then_some(LOST_ENTRIES))), key, |context| {
+                let others = match BTreeSet::from_iter(reads.iter().map(|(_, read)| read.node)).len() - 1 {
+                    0 => String::new(),
+                    count => format!("; it trusted {count} more in the same way"),
+                };
+                let position = match read.target.route {
+                    Route::Draw(position) => Some(position),
+                    Route::Records | Route::Stream | Route::Draws => Some(read.target.from),
+                    _ => None,
+                };
+                Description {
+                    name,
+                    event: format_args!(
+                        "The app read {} from {}, which may lie{others}",
+                        read.request.target, read.node
+                    ),
+                    positions: Vec::from_iter(position),
+                    fault: None,
+                    subject: (read, None),
+                    records: Vec::new(),
+                    other_requests: Vec::new(),
+                }
+                .create_finding(context)
+            });
+        }
+    }
+}

@@ -1,0 +1,477 @@
+//! What the app did about a saved write whose receipt it never got.
+//!
+//! `duplicate_write`: within 60 s of an unknown outcome, the app saved the same records again as another write. It is
+//! suspected if a page served the first copy in between, or if the app repeats those records anyway.
+//!
+//! `abandoned_write`: the app never got a saved write's receipt. It is suspected while the app may still retry, and if
+//! a read that may be the writer's has served it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use wildgate_trace::{Delivery, FaultEffect, Fingerprint, GapCause, Node, Receipt, RecordSummary, SmolStr};
+
+use super::attempts::{AttemptTable, SavedWrite, Write};
+use super::context::Context;
+use super::exchange::{Bounds, End, Exchange, Read, Route};
+use super::report::{Description, LOST_ENTRIES, OpenFact, Report};
+use super::{ARRIVAL_TOLERANCE_US, MILLISECOND_US, RETRY_PERIOD_US, SECOND_US};
+use crate::{Finding, FindingName};
+
+/// The app may still retry for this long after an attempt, or for three times its longest pause between attempts.
+const MIN_RETRY_WAIT_US: u64 = 1_200 * MILLISECOND_US;
+/// A client that leaves sooner than this was cancelled, and did not time out.
+const MIN_TIMEOUT_US: u64 = SECOND_US;
+/// A shorter attempt could have ended before its commit without any fault.
+const MIN_DELAYED_WAIT_US: u64 = 400 * MILLISECOND_US;
+const MAX_LISTED_ATTEMPT_COUNT: usize = 8;
+/// A generation of `LostWrites::saved_records` lasts `RETRY_PERIOD_US`, unless it exceeds this outside a gateway's pause.
+const GENERATION_RECORD_COUNT: usize = 1 << 16;
+
+/// A saved record that may be the copy of a lost one.
+#[derive(Clone, Copy)]
+struct SavedRecord {
+    position: u64,
+    height: u64,
+    write_id: u64,
+    /// Of its write's first attempt.
+    arrival: Bounds,
+    /// Its write has a `Wildgate-Operation`.
+    has_operation: bool,
+}
+
+struct LostWrite {
+    /// Those that have ended. The first has an unknown outcome.
+    attempts: Vec<Arc<Exchange>>,
+    /// When the app may have given up on the first.
+    loss_time: Bounds,
+    receipt: Option<Receipt>,
+    /// The indexes of the records whose kinds are not ignored, by hash.
+    indexes: HashMap<Fingerprint, Vec<usize>>,
+    /// By the index of the record that each equals.
+    copies: BTreeMap<usize, SavedRecord>,
+    copy_request: Option<Arc<Exchange>>,
+    /// `copy_request` has this write's `Wildgate-Operation`.
+    is_operation_repeated: bool,
+    /// The app has saved one of the records before the write, or more often than one retry would.
+    is_recurring: bool,
+    /// The first page, draw or proof that may be the writer's, and then any such read or stream.
+    lookup: Option<(u64, Arc<Exchange>)>,
+    is_read: bool,
+    /// A read with the write's `Wildgate-Operation` has served it, or a retry was confirmed.
+    is_resolved: bool,
+    may_have_receipt: bool,
+    open_count: u32,
+    last_attempt: (Node, u64),
+    longest_pause_us: u64,
+}
+
+#[derive(Default)]
+pub(super) struct LostWrites {
+    writes: HashMap<u64, LostWrite>,
+    /// The ids of `writes` that may still get a copy, by the hashes of their records and by their operation.
+    ids_by_hash: HashMap<Fingerprint, BTreeSet<u64>>,
+    ids_by_operation: HashMap<SmolStr, u64>,
+    ids_by_position: BTreeMap<u64, u64>,
+    /// A write's positions, or its loss, may be recorded after these reads and copies.
+    reads: VecDeque<Read>,
+    read_start_us: u64,
+    saved_records: [HashMap<Fingerprint, SavedRecord>; 2],
+    generation_start_us: u64,
+}
+
+impl LostWrites {
+    pub fn find_lost_attempt(&self, id: u64) -> Option<Arc<Exchange>> {
+        self.writes.get(&id).map(|write| write.attempts[0].clone())
+    }
+
+    pub fn start_attempt(&mut self, exchange: &Exchange) {
+        if let Some(write) = self.writes.get_mut(&exchange.write_id) {
+            let pause_us = exchange.arrival.latest_us.saturating_sub(write.last_attempt.1);
+            write.longest_pause_us =
+                write.longest_pause_us.max(if write.open_count == 0 { pause_us } else { 0 });
+            write.open_count += 1;
+        }
+    }
+
+    pub fn end_attempt(&mut self, exchange: &Arc<Exchange>, end: &End, write: &Write, context: &Context) {
+        let id = exchange.write_id;
+        if end.is_outcome_unknown() && !write.is_confirmed && !self.writes.contains_key(&id) {
+            self.add_loss(exchange, end, write, context);
+        }
+        let Some(lost) = self.writes.get_mut(&id) else { return };
+        lost.open_count = write.open_count.saturating_sub(1);
+        lost.last_attempt = (exchange.node, end.time_us);
+        lost.may_have_receipt |= end.response.delivery == Delivery::Unknown;
+        let retry_after_us = u64::from(end.response.retry_after_s.unwrap_or(0)) * SECOND_US;
+        lost.longest_pause_us = lost.longest_pause_us.max(retry_after_us);
+        lost.attempts.truncate(MAX_LISTED_ATTEMPT_COUNT - 1);
+        lost.attempts.push(exchange.clone());
+        let is_never_saved = !end.is_outcome_unknown() && end.has_code("round_due") && lost.receipt.is_none();
+        lost.is_resolved |= end.is_confirmation();
+        if is_never_saved || (end.is_confirmation() && !lost.is_operation_repeated) {
+            self.remove_write(id);
+        } else if let Some(receipt) = write.receipt {
+            self.locate_write(exchange, receipt);
+        }
+    }
+
+    fn add_loss(&mut self, exchange: &Arc<Exchange>, end: &End, write: &Write, context: &Context) {
+        let mut indexes = HashMap::<_, Vec<_>>::default();
+        for (index, record) in exchange.list_records().iter().enumerate() {
+            if !context.settings.is_ignored_kind(&record.kind) {
+                indexes.entry(record.hash).or_default().push(index);
+            }
+        }
+        if indexes.is_empty() {
+            return;
+        }
+        // A gateway notices a disconnect, and its supervisor a crash, at some time after the app has.
+        let is_dated =
+            end.response.status.is_some() || end.response.fault.is_some() && end.response.receipt.is_some();
+        let earliest_us = if is_dated { end.get_time().earliest_us } else { exchange.arrival.earliest_us };
+        let mut lost = LostWrite {
+            attempts: vec![exchange.clone()],
+            loss_time: Bounds { earliest_us, ..end.get_time() },
+            receipt: None,
+            indexes,
+            copies: BTreeMap::new(),
+            copy_request: None,
+            is_operation_repeated: false,
+            is_recurring: false,
+            lookup: None,
+            is_read: write.first.arrival.latest_us < self.read_start_us,
+            is_resolved: false,
+            may_have_receipt: false,
+            open_count: 0,
+            last_attempt: (exchange.node, end.time_us),
+            longest_pause_us: 0,
+        };
+        for hash in Vec::from_iter(lost.indexes.keys().copied()) {
+            self.ids_by_hash.entry(hash).or_default().insert(exchange.write_id);
+            let records = self.saved_records.iter().rev().filter_map(|records| records.get(&hash));
+            records.for_each(|record| _ = lost.add_equal_record(hash, *record));
+        }
+        self.ids_by_operation
+            .extend(exchange.request.operation.clone().map(|operation| (operation, exchange.write_id)));
+        self.writes.insert(exchange.write_id, lost);
+    }
+
+    fn remove_write(&mut self, id: u64) {
+        let Some(lost) = self.writes.remove(&id) else { return };
+        lost.receipt.map(|receipt| self.ids_by_position.remove(&receipt.first_position));
+        for hash in lost.indexes.keys() {
+            if self.ids_by_hash.get_mut(hash).is_some_and(|ids| ids.remove(&id) && ids.is_empty()) {
+                self.ids_by_hash.remove(hash);
+            }
+        }
+    }
+
+    pub fn locate_write(&mut self, exchange: &Exchange, receipt: Receipt) {
+        let lost = self.writes.get_mut(&exchange.write_id);
+        let Some(lost) = lost.filter(|lost| lost.receipt.is_none()) else { return };
+        lost.receipt = Some(receipt);
+        self.ids_by_position.insert(receipt.first_position, exchange.write_id);
+        let start_us = lost.attempts[0].arrival.earliest_us;
+        lost.is_read |= lost.attempts[0].time_us < self.read_start_us;
+        let start_index = self.reads.partition_point(|read| read.time.latest_us < start_us);
+        self.reads.range(start_index..).for_each(|read| lost.add_read(read));
+    }
+
+    pub fn add_read(&mut self, read: Read) {
+        let straddling = self.ids_by_position.range(..read.positions.start).next_back();
+        for (_, id) in straddling.into_iter().chain(self.ids_by_position.range(read.positions.clone())) {
+            self.writes.get_mut(id).into_iter().for_each(|lost| lost.add_read(&read));
+        }
+        self.reads.push_back(read);
+    }
+
+    pub fn add_saved_records(&mut self, saved: &SavedWrite, context: &Context) {
+        let (exchange, operation) = (saved.exchange, saved.exchange.request.operation.as_ref());
+        let create_record = |position| SavedRecord {
+            position,
+            height: saved.receipt.height,
+            write_id: exchange.write_id,
+            arrival: saved.write.first.arrival,
+            has_operation: operation.is_some(),
+        };
+        let id = operation.and_then(|operation| self.ids_by_operation.get(operation));
+        if let Some(lost) = id.filter(|id| **id != exchange.write_id).and_then(|id| self.writes.get_mut(id))
+            && !lost.is_operation_repeated
+        {
+            lost.copies =
+                saved.list_records().map(|(index, position, _)| (index, create_record(position))).collect();
+            (lost.copy_request, lost.is_operation_repeated) = (Some(exchange.clone()), true);
+        }
+        for (_, position, record) in saved.list_records() {
+            // A write that no further record can change leaves the index, so frequent equal records do not visit it.
+            self.ids_by_hash.get_mut(&record.hash).into_iter().for_each(|ids| {
+                ids.retain(|id| {
+                    let Some(lost) = self.writes.get_mut(id) else { return false };
+                    if lost.add_equal_record(record.hash, create_record(position)) {
+                        lost.copy_request.get_or_insert_with(|| exchange.clone());
+                    }
+                    !lost.is_recurring || lost.copies.len() < lost.count_records()
+                })
+            });
+            let previous = self.saved_records[0].insert(record.hash, create_record(position));
+            // The write's own record must not hide an earlier one.
+            self.saved_records[1].extend(previous.map(|previous| (record.hash, previous)));
+        }
+        let age_us = saved.time.latest_us.saturating_sub(self.generation_start_us);
+        let is_full = self.saved_records[0].len() > GENERATION_RECORD_COUNT && age_us > SECOND_US;
+        if age_us > RETRY_PERIOD_US || (is_full && context.find_pause_start().is_none()) {
+            self.generation_start_us = saved.time.latest_us;
+            self.saved_records.swap(0, 1);
+            self.saved_records[0].clear();
+        }
+    }
+
+    /// No write that is still expected to be saved was first sent before `unsaved_us`.
+    pub fn expire_history(&mut self, now_us: u64, unsaved_us: u64, attempts: &AttemptTable) {
+        // An attempt stays open for up to 30 s after its write is saved.
+        self.read_start_us = unsaved_us
+            .min(now_us.saturating_sub(30 * SECOND_US))
+            .max(now_us.saturating_sub(2 * RETRY_PERIOD_US));
+        self.reads.drain(..self.reads.partition_point(|read| read.time.latest_us < self.read_start_us));
+        let unsaved = self
+            .writes
+            .iter()
+            .filter(|(id, lost)| lost.receipt.is_none() && attempts.get_write(**id).is_none());
+        Vec::from_iter(unsaved.map(|(id, _)| *id)).into_iter().for_each(|id| self.remove_write(id));
+        self.ids_by_hash.retain(|_, ids| !ids.is_empty());
+        self.ids_by_operation.retain(|_, id| self.writes.contains_key(id));
+    }
+
+    pub fn report_findings(&self, report: &mut Report) {
+        let mut writes = Vec::from_iter(self.writes.values());
+        writes.sort_by_key(|lost| (lost.attempts[0].time_us, lost.attempts[0].write_id));
+        writes.into_iter().for_each(|lost| lost.report_findings(report));
+    }
+
+    pub fn count_items(&self) -> usize {
+        let record_count: usize = self.saved_records.iter().map(HashMap::len).sum();
+        self.writes.len() + self.ids_by_hash.len() + self.reads.len() + record_count
+    }
+}
+
+impl LostWrite {
+    fn count_records(&self) -> usize {
+        self.indexes.values().map(Vec::len).sum()
+    }
+
+    /// Each with its index.
+    fn list_records(&self) -> impl Iterator<Item = (usize, &RecordSummary)> {
+        self.attempts[0]
+            .list_records()
+            .iter()
+            .enumerate()
+            .filter(|(_, record)| self.indexes.contains_key(&record.hash))
+    }
+
+    /// Returns whether `record` is a copy.
+    fn add_equal_record(&mut self, hash: Fingerprint, record: SavedRecord) -> bool {
+        let attempt = &self.attempts[0];
+        if record.write_id == attempt.write_id
+            || (record.has_operation && attempt.request.operation.is_some())
+            || record.arrival.earliest_us > self.last_attempt.1.saturating_add(RETRY_PERIOD_US)
+        {
+            return false;
+        }
+        let is_later = record.arrival.latest_us >= self.loss_time.earliest_us;
+        let index = self.indexes[&hash].iter().find(|index| is_later && !self.copies.contains_key(index));
+        match index.copied() {
+            Some(index) => _ = self.copies.insert(index, record),
+            None => self.is_recurring = true,
+        }
+        index.is_some()
+    }
+
+    fn add_read(&mut self, read: &Read) {
+        let (Some(receipt), attempt) = (self.receipt, &self.attempts[0]) else { return };
+        let is_served = self.list_records().any(|(index, record)| {
+            read.positions.contains(&receipt.first_position.saturating_add(index as u64))
+                && read.exchange.target.matches_record(record)
+        });
+        match read.exchange.shares_operation(attempt) {
+            _ if !is_served => {}
+            Some(is_own) => self.is_resolved |= is_own,
+            None if read.exchange.target.route == Route::Stream => self.is_read = true,
+            None => {
+                self.is_read = true;
+                self.lookup.get_or_insert_with(|| (read.time.earliest_us, read.exchange.clone()));
+            }
+        }
+    }
+
+    fn get_first_end(&self) -> &End {
+        self.attempts[0].end.get().expect("a lost write has only attempts that have ended")
+    }
+
+    fn find_fault(&self, context: &Context) -> Option<String> {
+        let end = self.get_first_end();
+        let times_us = self.attempts[0].arrival.latest_us..end.time_us;
+        match end.response.fault {
+            Some(id) => context.describe_fault(id),
+            None if end.is_crash => context.find_fault(FaultEffect::CrashesGateway, times_us),
+            None if times_us.start.saturating_add(MIN_DELAYED_WAIT_US) > times_us.end => None,
+            None => context.find_fault(FaultEffect::DelaysCommits, times_us),
+        }
+    }
+
+    /// The app closed every attempt within `MIN_TIMEOUT_US`, although no fault delayed it.
+    fn is_cancelled(&self, context: &Context) -> bool {
+        let end = self.get_first_end();
+        end.response.status.is_none()
+            && !end.is_crash
+            && self.last_attempt.1 < self.attempts[0].arrival.earliest_us.saturating_add(MIN_TIMEOUT_US)
+            && end.response.fault.is_none()
+            && self.find_fault(context).is_none()
+    }
+
+    /// The open fact that applies to both findings.
+    fn find_open_fact(&self, context: &Context) -> OpenFact {
+        if self.receipt.is_none() {
+            Some("whether the write was saved, since its gateway has not restarted")
+        } else if self.may_have_receipt {
+            Some("whether the app got the receipt, which followed its half-close")
+        } else {
+            context.has_lost_entries(self.attempts[0].time_us..u64::MAX).then_some(LOST_ENTRIES)
+        }
+    }
+
+    fn judge_copies(&self) -> OpenFact {
+        let is_concurrent = |copy: &SavedRecord| {
+            copy.arrival.earliest_us.saturating_add(ARRIVAL_TOLERANCE_US) < self.loss_time.latest_us
+        };
+        let last_arrival_us = self.copies.values().map(|copy| copy.arrival.latest_us).max().unwrap_or(0);
+        if self.is_recurring {
+            Some("whether the equal records are a retry, since the app saves them at other times too")
+        } else if self.lookup.as_ref().is_some_and(|(time_us, _)| *time_us < last_arrival_us) {
+            Some("whether the writer sent the read that served the first records in between")
+        } else {
+            self.copies
+                .values()
+                .any(is_concurrent)
+                .then_some("whether the equal records were sent after the first attempt had ended")
+        }
+    }
+
+    fn report_findings(&self, report: &mut Report) {
+        let (context, attempt) = (report.context, &self.attempts[0]);
+        let is_gateway_down = || {
+            context.list_gaps(u64::MAX - 1..u64::MAX).any(|gap| {
+                gap.node == attempt.node
+                    && gap.cause != GapCause::UnreadBytes
+                    && gap.times_us.start <= self.loss_time.latest_us
+            })
+        };
+        if self.receipt.is_none() && !(report.is_final && is_gateway_down()) {
+            return;
+        }
+        let add_finding = |report: &mut Report, name, open_fact| {
+            report.add_finding((name, open_fact), attempt.list_keys(), |context| {
+                self.create_finding(name, context)
+            });
+        };
+        if self.is_operation_repeated {
+            return add_finding(
+                report,
+                FindingName::DuplicateWrite,
+                self.find_open_fact(context).filter(|_| self.receipt.is_none()),
+            );
+        }
+        let is_duplicated = self.copies.len() == self.count_records();
+        if self.is_resolved || (!is_duplicated && self.is_cancelled(context)) {
+            return;
+        }
+        let (node, end_us) = self.last_attempt;
+        let pause_us = self.longest_pause_us.saturating_mul(3).max(MIN_RETRY_WAIT_US);
+        let may_retry =
+            self.open_count > 0 || report.now_us < context.compute_pause_end(node, end_us, pause_us);
+        let retry_fact = may_retry.then_some("whether the app would still have retried");
+        if may_retry {
+            let name = if is_duplicated { FindingName::DuplicateWrite } else { FindingName::AbandonedWrite };
+            report.add_undecided(name, attempt.list_keys());
+            if !report.is_final
+                && (self.open_count > 0 || report.now_us < end_us.saturating_add(MIN_RETRY_WAIT_US))
+            {
+                return;
+            }
+        }
+        let open_fact = self.find_open_fact(context);
+        if is_duplicated {
+            // The copy has replaced the write unless an attempt follows it.
+            let is_replaced =
+                self.open_count == 0 && self.copies.values().all(|copy| copy.arrival.latest_us >= end_us);
+            let is_settled = is_replaced && (report.is_final || attempt.get_idempotency_key().is_none());
+            let copy_fact = open_fact.or(self.judge_copies()).or(retry_fact.filter(|_| !is_settled));
+            add_finding(report, FindingName::DuplicateWrite, copy_fact);
+            if copy_fact.is_none()
+                || self.is_read
+                || self.is_recurring
+                || open_fact.or(retry_fact).is_some()
+                || self.is_cancelled(context)
+            {
+                return;
+            }
+        }
+        let read_fact = self.is_read.then_some("whether the writer sent the read that served its records");
+        add_finding(report, FindingName::AbandonedWrite, open_fact.or(read_fact).or(retry_fact));
+    }
+
+    fn create_finding(&self, name: FindingName, context: &Context) -> Finding {
+        let (attempt, end) = (&self.attempts[0], self.get_first_end());
+        let locate_record = |index| {
+            self.receipt.map(|receipt| (receipt.first_position.saturating_add(index as u64), receipt.height))
+        };
+        let copies = self.copies.iter().filter(|_| name == FindingName::DuplicateWrite);
+        let mut records = Vec::new();
+        for (index, record) in self.list_records().take(crate::finding::MAX_POSITION_COUNT) {
+            records.push((locate_record(index), record));
+            let copy = self.copies.get(&index).filter(|_| name == FindingName::DuplicateWrite);
+            let copy_record = self
+                .copy_request
+                .as_ref()
+                .filter(|_| self.is_operation_repeated)
+                .and_then(|request| request.list_records().get(index));
+            records
+                .extend(copy.map(|copy| (Some((copy.position, copy.height)), copy_record.unwrap_or(record))));
+        }
+        // Alternating keeps both in a truncated list.
+        records.truncate(crate::finding::MAX_POSITION_COUNT);
+        let positions = BTreeSet::from_iter(records.iter().filter_map(|(location, _)| Some((*location)?.0)));
+        let subject =
+            match (self.receipt.map(|receipt| receipt.first_position), attempt.list_records().len() as u64) {
+                (None, _) => "A write may have been saved".to_owned(),
+                (Some(position), 1) => format!("The write at position {position} was saved"),
+                (Some(position), count) => format!(
+                    "The write at positions {position} to {} was saved",
+                    position.saturating_add(count - 1)
+                ),
+            };
+        let cause = match (end.response.fault, end.response.status) {
+            (Some(_), _) => "a fault kept its receipt from the app",
+            (_, Some(504)) => "it was answered with 504",
+            _ if end.is_crash => "its gateway crashed before the answer",
+            _ => "its client stopped waiting",
+        };
+        let consequence = match copies.map(|(_, copy)| copy.position).next() {
+            Some(position) => format!("saved the same records again at position {position}"),
+            None => "never got its receipt by a retry".to_owned(),
+        };
+        let other_requests =
+            self.attempts.iter().chain(&self.copy_request).chain(self.lookup.as_ref().map(|(_, read)| read));
+        Description {
+            name,
+            event: format_args!("{subject} although {cause}, and the app {consequence}"),
+            positions: positions.into_iter().collect(),
+            fault: self.find_fault(context),
+            subject: (attempt, self.list_records().next().map(|(_, record)| record)),
+            records,
+            other_requests: other_requests.map(Arc::as_ref).collect(),
+        }
+        .create_finding(context)
+    }
+}
