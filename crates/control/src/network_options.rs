@@ -196,6 +196,17 @@ impl NetworkOptions {
 
 /// The most that is exact in JavaScript. The public keys in genesis let anyone test a candidate seed.
 const DEFAULT_SEED_BIT_COUNT: u32 = f64::MANTISSA_DIGITS;
+const DEFAULT_SEED_VARIABLE: &str = "WILDGATE_DEFAULT_SEED";
+
+fn choose_default_seed(variable_value: Option<std::ffi::OsString>) -> Result<u64> {
+    let Some(value) = variable_value.filter(|value| !value.is_empty()) else {
+        return Ok(rand::random_range(0..1 << DEFAULT_SEED_BIT_COUNT));
+    };
+    let Some(seed) = value.to_str().and_then(|text| text.parse().ok()) else {
+        bail!("{DEFAULT_SEED_VARIABLE} is {value:?}; expected an integer from 0 to {}", u64::MAX);
+    };
+    Ok(seed)
+}
 
 /// The keys that the options and their file or preset set, without defaults.
 pub(crate) struct ScenarioSource {
@@ -209,7 +220,7 @@ impl ScenarioSource {
     }
 
     pub fn create_scenario(&self) -> Result<Scenario> {
-        let seed = rand::random_range(0..1 << DEFAULT_SEED_BIT_COUNT);
+        let seed = choose_default_seed(std::env::var_os(DEFAULT_SEED_VARIABLE))?;
         let defaults = Scenario { seed: Some(seed), ..Scenario::default() };
         self.build_scenario(&defaults, validate_scenario)
     }
@@ -254,8 +265,7 @@ mod tests {
 
     #[test]
     fn default_seeds_have_53_bits() {
-        let source = ScenarioSource { scenario: Scenario::default(), file: None };
-        let seeds = (0..64).map(|_| source.create_scenario().unwrap().get_seed());
+        let seeds = (0..64).map(|_| choose_default_seed(None).unwrap());
         assert_eq!(seeds.max().unwrap().ilog2() + 1, 53);
     }
 }

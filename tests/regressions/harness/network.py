@@ -1,5 +1,6 @@
 """One data directory, with its commands, control API and nodes."""
 
+import itertools
 import json
 import os
 import signal
@@ -12,12 +13,21 @@ from harness.connections import send_request
 from harness.processes import BINARY, is_running, list_process_tree, require_success, run_process, send_signal
 from harness.records import BET, build_bet, build_draw
 
+SEED_VARIABLE = "WILDGATE_DEFAULT_SEED"
+network_indexes = itertools.count()
+
+
+def allocate_seed():
+    """`scripts/test` derives a seed from the test's name. Each further network of the test gets the next integer."""
+    first_seed = os.environ.get(SEED_VARIABLE)
+    return {SEED_VARIABLE: str(int(first_seed) + next(network_indexes))} if first_seed else {}
+
 
 class Network:
     def __init__(self, directory, binary=BINARY, prefix=(), environment=None):
         """`prefix` is a command that wraps each command of the network, such as `prlimit`."""
         self.directory, self.binary, self.prefix = directory, binary, prefix
-        self.environment = environment or {}
+        self.environment = allocate_seed() | (environment or {})
         self.descriptor = {}
 
     def build_command(self, *arguments):
@@ -115,6 +125,14 @@ class Network:
 
     def wait_for_recovery(self, timeout_s):
         return wait_until(lambda: not self.get_state()["pending"], timeout_s, 0.2)
+
+    def wait_for_height(self, height, role, indexes):
+        """Waits until each of the nodes has committed the block at `height`."""
+
+        def has_reached_height():
+            return all(self.get_status(role=role, index=index)["height"] >= height for index in indexes)
+
+        require_setup(wait_until(has_reached_height, 60), f"one of {role} {indexes} is below height {height}")
 
     def request_fault(self, fault_type, **fields):
         return self.call_control("/v1/faults", {"type": fault_type, **fields})

@@ -13,7 +13,6 @@ use tempfile::TempDir;
 
 use crate::harness::*;
 
-const BINARY: &str = env!("CARGO_BIN_EXE_wildgate");
 const UP_SMALL: [&str; 4] = ["up", "--detach", "--validators", "4"];
 
 fn copy_network(network: &TestNetwork) -> TestNetwork {
@@ -69,7 +68,16 @@ fn parents_of_a_new_data_directory_are_synced() {
     let trace_path = directory.path().join("trace");
     let mut command = Command::new("strace");
     command.args(["-f", "-y", "-e", "trace=fsync", "-o"]).arg(&trace_path);
-    command.args([BINARY, "run", "--validators", "4", "--data-dir", "parent/network", "--", "true"]);
+    command.args([
+        get_binary_path(),
+        "run",
+        "--validators",
+        "4",
+        "--data-dir",
+        "parent/network",
+        "--",
+        "true",
+    ]);
     let Ok(output) = command.current_dir(&directory).output() else {
         return crate::harness::report_skip("strace is not installed");
     };
@@ -121,13 +129,14 @@ fn commands_for_a_killed_network_do_not_reach_the_copy_on_its_ports() {
 fn down_in_another_pid_namespace_stops_the_network_and_no_other_process() {
     let network = TestNetwork::new();
     let Some(mut command) = create_pid_namespace_command() else { return };
-    command.args([BINARY, "up", "--validators", "4", "--data-dir"]).arg(network.get_data_dir());
+    command.args([get_binary_path(), "up", "--validators", "4", "--data-dir"]).arg(network.get_data_dir());
     let mut up = command.stdout(Stdio::piped()).spawn().unwrap();
     up.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
     let script =
         r#"for _ in $(seq 12); do sleep 60 & done; "$0" down --data-dir "$1" >&2 && jobs -rp | wc -l"#;
     let mut command = create_pid_namespace_command().unwrap();
-    let output = command.args(["bash", "-c", script, BINARY]).arg(network.get_data_dir()).output().unwrap();
+    let output =
+        command.args(["bash", "-c", script, get_binary_path()]).arg(network.get_data_dir()).output().unwrap();
     assert_eq!(expect_success(output).trim(), "12");
     assert!(up.wait().unwrap().success());
 }
@@ -200,7 +209,7 @@ fn from_starts_independent_copies_with_other_faults() {
         "--scenario",
         "chaos",
         "--",
-        BINARY,
+        get_binary_path(),
         "tail",
         "--from",
         "0",

@@ -8,12 +8,12 @@ use serde_json::json;
 
 use crate::harness::*;
 
-const BINARY: &str = env!("CARGO_BIN_EXE_wildgate");
 const SUBMIT: &str = r#"echo '{"kind": "bet", "data": 1}' | "$0" submit"#;
 
 fn run_script(network: &TestNetwork, options: &[&str], script: &str) -> Output {
     network.run_command(
-        &[&["run", "--fail-on-inconclusive"], options, &["--", "sh", "-c", script, BINARY]].concat(),
+        &[&["run", "--fail-on-inconclusive"], options, &["--", "sh", "-c", script, get_binary_path()]]
+            .concat(),
     )
 }
 

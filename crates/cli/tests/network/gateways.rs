@@ -12,7 +12,8 @@ use wildgate_control::NodeState;
 
 use crate::beacon::submit_draw;
 use crate::harness::{
-    TestNetwork, acquire_exclusive_permit, create_http_client, expect_success, get_json, wait_until,
+    TestNetwork, acquire_exclusive_permit, create_http_client, expect_success, get_binary_path, get_json,
+    wait_until,
 };
 use crate::writes::{build_bet_body, post_body};
 
@@ -183,7 +184,7 @@ fn gateway_with_a_full_disk_refuses_writes_with_the_cause_and_recovers() {
     let network = TestNetwork::new();
     // An ignored SIGXFSZ is inherited, and turns the limit into an error instead of a kill.
     let mut command = Command::new("sh");
-    command.args(["-c", "trap '' XFSZ; exec \"$@\"", "sh", env!("CARGO_BIN_EXE_wildgate")]);
+    command.args(["-c", "trap '' XFSZ; exec \"$@\"", "sh", get_binary_path()]);
     command.args(["up", "--detach", "--validators", "4", "--data-dir"]).arg(network.get_data_dir());
     expect_success(command.output().unwrap());
     let gateway = network.read_descriptor().gateways.remove(0);

@@ -3,6 +3,8 @@
 use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Output};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
@@ -13,6 +15,7 @@ use wildgate_control::{NetworkDescriptor, NetworkState};
 
 /// Generous, because tests must pass on a loaded machine. It is not a performance goal.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
+const SEED_VARIABLE: &str = "WILDGATE_DEFAULT_SEED";
 const CORES_PER_NETWORK: usize = 2;
 
 static PERMIT_COUNT: Mutex<usize> = Mutex::new(0);
@@ -51,9 +54,26 @@ impl Drop for NetworkPermit {
     }
 }
 
+/// The absolute path of `WILDGATE_BINARY`, or else of the binary that Cargo built with the tests.
+pub fn get_binary_path() -> &'static str {
+    static PATH: LazyLock<String> = LazyLock::new(|| {
+        let path = std::env::var("WILDGATE_BINARY").unwrap_or(env!("CARGO_BIN_EXE_wildgate").to_owned());
+        let repository = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap();
+        repository.join(path).to_str().unwrap().to_owned()
+    });
+    &PATH
+}
+
+/// `scripts/test` derives a seed from the test's name. Each further network of the test gets the next integer.
+fn allocate_seed() -> Option<u64> {
+    static NETWORK_COUNT: AtomicU64 = AtomicU64::new(0);
+    let first_seed: u64 = std::env::var(SEED_VARIABLE).ok()?.parse().unwrap();
+    Some(first_seed + NETWORK_COUNT.fetch_add(1, Ordering::Relaxed))
+}
+
 /// The built binary with `arguments`, isolated from the caller's environment.
 pub fn create_command(arguments: &[&str]) -> Command {
-    create_isolated_command(env!("CARGO_BIN_EXE_wildgate"), arguments)
+    create_isolated_command(get_binary_path(), arguments)
 }
 
 fn create_isolated_command(program: &str, arguments: &[&str]) -> Command {
@@ -122,9 +142,10 @@ pub fn get_json(url: &str) -> Value {
     response.json().unwrap()
 }
 
-/// A temporary data directory, whose network is stopped on drop.
+/// A temporary data directory, whose network is stopped on drop. A failed test keeps the directory.
 pub struct TestNetwork {
     directory: TempDir,
+    default_seed: Option<u64>,
     _permit: Option<NetworkPermit>,
 }
 
@@ -136,7 +157,8 @@ impl TestNetwork {
 
     /// `None` is for the further networks of a test that already holds a permit.
     pub fn with_permit(permit: Option<NetworkPermit>) -> Self {
-        Self { directory: TempDir::with_prefix("wildgate-test-").unwrap(), _permit: permit }
+        let directory = TempDir::with_prefix("wildgate-test-").unwrap();
+        Self { directory, default_seed: allocate_seed(), _permit: permit }
     }
 
     /// Runs `up --detach` with `arguments`, such as `["--validators", "4"]`.
@@ -165,6 +187,7 @@ impl TestNetwork {
     pub fn create_command(&self, arguments: &[&str]) -> Command {
         let mut command = create_command(arguments);
         command.env("WILDGATE_DATA_DIR", self.get_data_dir());
+        command.envs(self.default_seed.map(|seed| (SEED_VARIABLE, seed.to_string())));
         command
     }
 
@@ -180,7 +203,7 @@ impl TestNetwork {
     /// Runs a shell script in the data directory, with the binary as `$0`, and returns its standard output.
     #[track_caller]
     pub fn run_script(&self, script: &str) -> String {
-        let mut command = create_isolated_command("sh", &["-ec", script, env!("CARGO_BIN_EXE_wildgate")]);
+        let mut command = create_isolated_command("sh", &["-ec", script, get_binary_path()]);
         command.current_dir(self.get_data_dir()).env("WILDGATE_DATA_DIR", self.get_data_dir());
         expect_success(command.output().unwrap())
     }
@@ -242,6 +265,7 @@ impl TestNetwork {
 impl Drop for TestNetwork {
     fn drop(&mut self) {
         self.run_command(&["down"]);
+        self.directory.disable_cleanup(std::thread::panicking());
     }
 }
 

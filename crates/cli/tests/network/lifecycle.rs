@@ -112,8 +112,7 @@ fn signals_to_run_or_to_its_children_leave_nothing_behind() {
     let script = r#""$0" fault pause --validators 0 >&2; sleep 600 & echo "$$ $! $WILDGATE_DATA_DIR"; wait"#;
     for signal in [Signal::INT, Signal::TERM, Signal::HUP, Signal::KILL] {
         for target in ["wrapper", "command", "supervisor"] {
-            let arguments =
-                ["run", "--validators", "4", "--", "sh", "-c", script, env!("CARGO_BIN_EXE_wildgate")];
+            let arguments = ["run", "--validators", "4", "--", "sh", "-c", script, get_binary_path()];
             let mut command = create_command(&arguments);
             let mut wrapper =
                 command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
@@ -180,6 +179,24 @@ fn run_returns_the_exit_code_of_its_command() {
 }
 
 #[test]
+fn default_seed_variable_applies_only_to_a_new_network_without_a_seed() {
+    let launch_network = |network: &TestNetwork, default_seed: &str, options: &[&str]| {
+        let mut command =
+            network.create_command(&[&["up", "--detach", "--validators", "4"], options].concat());
+        command.env("WILDGATE_DEFAULT_SEED", default_seed).output().unwrap()
+    };
+    let (network, other) = (TestNetwork::new(), TestNetwork::with_permit(None));
+    expect_failure(launch_network(&network, "-1", &[]), "WILDGATE_DEFAULT_SEED is \"-1\"");
+    for default_seed in ["11", "12"] {
+        expect_success(launch_network(&network, default_seed, &[]));
+        assert_eq!(network.read_descriptor().seed, 11);
+        network.run_successfully(&["down"]);
+    }
+    expect_success(launch_network(&other, "11", &["--seed", "5"]));
+    assert_eq!(other.read_descriptor().seed, 5);
+}
+
+#[test]
 fn twenty_networks_start_at_once_while_ports_churn() {
     let _permit = acquire_exclusive_permit();
     let is_done = std::sync::Arc::new(AtomicBool::new(false));
@@ -233,11 +250,7 @@ fn low_soft_descriptor_limit_works_and_low_hard_limit_is_named() {
     let start_with_limit = |limit: &str| {
         let script = format!(r#"ulimit {limit} && exec "$0" up --detach --validators 64 --data-dir "$1""#);
         let mut command = Command::new("sh");
-        command
-            .args(["-c", &script, env!("CARGO_BIN_EXE_wildgate")])
-            .arg(network.get_data_dir())
-            .output()
-            .unwrap()
+        command.args(["-c", &script, get_binary_path()]).arg(network.get_data_dir()).output().unwrap()
     };
     expect_failure(start_with_limit("-n 256"), "(ulimit -Hn) is 256; 64 validators need at least");
     expect_success(start_with_limit("-S -n 256"));

@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use tempfile::TempDir;
 
 use crate::beacon::{submit_timely_draw, wait_for_draw};
-use crate::harness::{TestNetwork, acquire_permit, expect_success, report_skip};
+use crate::harness::{TestNetwork, acquire_permit, expect_success, get_binary_path, report_skip};
 
 #[test]
 fn every_process_limit_gives_a_network_or_an_error_that_names_the_limit() {
@@ -17,7 +17,7 @@ fn every_process_limit_gives_a_network_or_an_error_that_names_the_limit() {
     let (_permit, directory) = (acquire_permit(), TempDir::new().unwrap());
     let (binary, user_id) = (directory.path().join("wildgate"), 60_000 + std::process::id() % 5_000);
     // A child process writes the copy, or one that another test forks could keep it open for writing.
-    assert!(Command::new("cp").arg(env!("CARGO_BIN_EXE_wildgate")).arg(&binary).status().unwrap().success());
+    assert!(Command::new("cp").arg(get_binary_path()).arg(&binary).status().unwrap().success());
     chown(directory.path(), Some(user_id), None).unwrap();
     let (mut failure_count, mut has_run) = (0, false);
     for limit in (1..24).chain((24..64).step_by(5)).chain([4_096]) {
@@ -46,7 +46,7 @@ fn a_ready_network_changes_leaders_and_resolves_draws_without_a_further_thread()
     }
     let (network, directory, user_id) = (TestNetwork::new(), TempDir::new().unwrap(), 59_999);
     let binary = directory.path().join("wildgate");
-    expect_success(Command::new("cp").arg(env!("CARGO_BIN_EXE_wildgate")).arg(&binary).output().unwrap());
+    expect_success(Command::new("cp").arg(get_binary_path()).arg(&binary).output().unwrap());
     for path in [directory.path(), network.get_data_dir()] {
         chown(path, Some(user_id), None).unwrap();
     }

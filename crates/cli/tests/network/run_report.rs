@@ -5,7 +5,7 @@ use std::process::Output;
 
 use serde_json::{Value, json};
 
-use crate::harness::{acquire_permit, create_command, expect_failure, expect_success};
+use crate::harness::{acquire_permit, create_command, expect_failure, expect_success, get_binary_path};
 
 /// Runs `script` with the binary as `$0`. Returns the run's output and its report.
 fn run_script(directory: &Path, scenario: &str, script: &str) -> (Output, Value) {
@@ -21,7 +21,7 @@ fn run_script_with_options(
     let _permit = acquire_permit();
     std::fs::write(directory.join("my scenario.toml"), scenario).unwrap();
     let options = ["run", "--scenario", "my scenario.toml", "--validators", "4", "--report-dir", "report"];
-    let command = ["--", "sh", "-c", script, env!("CARGO_BIN_EXE_wildgate")];
+    let command = ["--", "sh", "-c", script, get_binary_path()];
     let output =
         create_command(&options).args(extra_options).args(command).current_dir(directory).output().unwrap();
     let report = std::fs::read(directory.join("report/report.json")).unwrap_or_else(|_| panic!("{output:?}"));

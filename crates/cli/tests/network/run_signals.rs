@@ -13,8 +13,6 @@ use wildgate_control::NetworkDescriptor;
 
 use crate::harness::*;
 
-const BINARY: &str = env!("CARGO_BIN_EXE_wildgate");
-
 /// A run whose command sleeps, with its temporary data directory and its reports in `directory`.
 fn start_sleeping_run(directory: &Path) -> (Child, PathBuf) {
     let script = "echo $WILDGATE_DATA_DIR; exec sleep 60";
@@ -96,7 +94,7 @@ fn one_ctrl_c_reaches_the_command_once() {
         "--ctty",
         "--wait",
         "--fork",
-        BINARY,
+        get_binary_path(),
         "run",
         "--validators",
         "4",
@@ -162,18 +160,19 @@ fn as_pid_1_it_reaps_orphans_and_returns_the_exit_code() {
     // The orphan's directory in /proc exists until PID 1 has reaped it.
     let script = "pid=$(sleep 0.1 >/dev/null & echo $!); for _ in $(seq 600); do test -e /proc/$pid || exit 7; sleep 0.1; done";
     let Some(mut command) = create_pid_namespace_command() else { return };
-    let status = command.args([BINARY, "run", "--validators", "4", "--", "sh", "-c", script]).output();
+    let status =
+        command.args([get_binary_path(), "run", "--validators", "4", "--", "sh", "-c", script]).output();
     assert_eq!(status.unwrap().status.code(), Some(7));
 
     let mut command = create_pid_namespace_command().unwrap();
-    expect_failure(command.args([BINARY, "up", "--detach"]).output().unwrap(), "omit --detach");
+    expect_failure(command.args([get_binary_path(), "up", "--detach"]).output().unwrap(), "omit --detach");
 }
 
 #[test]
 fn as_pid_1_it_stops_the_network_on_sigterm() {
     let network = TestNetwork::new();
     let Some(mut command) = create_pid_namespace_command() else { return };
-    command.args([BINARY, "up", "--validators", "4", "--data-dir"]).arg(network.get_data_dir());
+    command.args([get_binary_path(), "up", "--validators", "4", "--data-dir"]).arg(network.get_data_dir());
     let mut unshare = command.stdout(Stdio::piped()).spawn().unwrap();
     unshare.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
     let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", unshare.id())).unwrap();

@@ -9,11 +9,11 @@ use wildgate_sdk::{
     Position, Record, RecordFilter, Round, WriteIdentity, verify_proof,
 };
 
-use crate::harness::{TIMEOUT, TestNetwork, acquire_permit, send_signal, wait_for_exit};
+use crate::harness::{TIMEOUT, TestNetwork, acquire_permit, get_binary_path, send_signal, wait_for_exit};
 
 async fn start_network() -> Network {
     let network = NetworkOptions { validators: Some(4), ..NetworkOptions::default() };
-    let executable = Some(env!("CARGO_BIN_EXE_wildgate").into());
+    let executable = Some(get_binary_path().into());
     Network::launch(LaunchOptions { network, executable, ..LaunchOptions::default() }).await.unwrap()
 }
 
@@ -251,7 +251,7 @@ async fn app_suite_loses_and_repeats_nothing() {
     let _permit = acquire_permit();
     let options =
         NetworkOptions { scenario: Some("app-suite".into()), validators: Some(4), ..Default::default() };
-    let executable = Some(env!("CARGO_BIN_EXE_wildgate").into());
+    let executable = Some(get_binary_path().into());
     let network = Network::launch(LaunchOptions { network: options, executable, ..LaunchOptions::default() })
         .await
         .unwrap();
@@ -282,7 +282,7 @@ async fn a_forced_draw_on_demand_has_a_proof() {
         allow_forced_draws: true,
         ..NetworkOptions::default()
     };
-    let executable = Some(env!("CARGO_BIN_EXE_wildgate").into());
+    let executable = Some(get_binary_path().into());
     let network =
         Network::launch(LaunchOptions { network, executable, ..LaunchOptions::default() }).await.unwrap();
     let client = network.get_client();

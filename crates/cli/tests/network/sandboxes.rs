@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use crate::harness::{acquire_permit, create_command, expect_success};
+use crate::harness::{acquire_permit, create_command, expect_success, get_binary_path};
 
 /// Closes connections by a crash, waits for the restart, and saves a record. `$0` is the binary.
 const CRASH_AND_WRITE_SCRIPT: &str = r#"
@@ -52,7 +52,7 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 fn create_run_command() -> Command {
     let mut command =
         create_command(&["run", "--validators", "4", "--", "sh", "-ec", CRASH_AND_WRITE_SCRIPT]);
-    command.arg(env!("CARGO_BIN_EXE_wildgate"));
+    command.arg(get_binary_path());
     command
 }
 
