@@ -17,6 +17,7 @@ from harness.processes import BINARY, run_process
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "needs(*names): the test needs these programs, and root if 'root' is listed")
+    config.addinivalue_line("markers", "benchmark: the test asserts a throughput, and runs in the stage `benchmarks`")
     config.addinivalue_line("markers", "open_bug(message): an assertion with this message is expected to fail")
 
 

@@ -16,7 +16,17 @@ import pytest
 import wildgate
 from harness.conditions import repeat_in_background, require_setup, wait_until
 from harness.connections import build_response, forward_request, run_proxy, run_slow_proxy
-from harness.processes import BINARY, REPOSITORY, run_process, run_tool, run_typescript, send_signal, start_process
+from harness.processes import (
+    BINARY,
+    REPOSITORY,
+    is_running,
+    list_process_tree,
+    run_process,
+    run_tool,
+    run_typescript,
+    send_signal,
+    start_process,
+)
 from harness.records import BET, DIE
 
 
@@ -128,8 +138,9 @@ def can_attach(language, directory):
 
 def test_attach_accepts_killed_network(network, language):
     assert can_attach(language, network.directory)
-    os.kill(network.descriptor["supervisor_pid"], signal.SIGKILL)
-    time.sleep(3)
+    pids = list_process_tree(network.descriptor["supervisor_pid"])
+    os.kill(pids[0], signal.SIGKILL)
+    require_setup(wait_until(lambda: not any(map(is_running, pids)), 60), f"one of {pids} outlived the supervisor")
     require_setup(network.run_command("status").returncode != 0, "the network is still running")
     assert not can_attach(language, network.directory)
 

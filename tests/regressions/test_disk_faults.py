@@ -138,8 +138,7 @@ def test_deleted_log_keeps_voting(start_network):
 def test_copied_validator_log_loses_shards(start_network):
     """A validator may refuse another's log. If it reports recovery, it must have its own shards."""
     network = start_network("seed = 1\ndata_shards = 4\nepoch_length = 8", validator_count=10)
-    network.save_values(range(20))
-    time.sleep(4)
+    network.wait_for_height(network.save_values(range(20))[-1]["height"], "validators", range(10))
     for index in range(7):
         network.inject_fault("crash", validators=[index, 9])
         shutil.rmtree(network.directory / f"validators/{index}")

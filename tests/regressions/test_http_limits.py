@@ -134,8 +134,7 @@ def test_blocked_fetch_stalls_other_reads(start_network):
     """Gateway 2 fetches another writer's payload only for its readers, and the validators that have it are paused."""
     network = start_network("gateways = 3")
     network.save_records(index=0)
-    network.save_records(index=2)
-    time.sleep(1)
+    network.wait_for_height(network.save_records(index=2)["height"], "gateways", [2])
     network.get_json("/v1/records?from=1", index=2)
     network.inject_fault("pause", validators="all")
     with ThreadPoolExecutor(50) as executor:

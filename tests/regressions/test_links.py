@@ -63,8 +63,15 @@ def create_backlog(stack, cluster, paused_validator_count):
     return bench
 
 
-def test_backlog_never_drains_slow_uplink(stack, create_cluster):
-    """The load takes a little over half of the uplink, whose spare capacity drains the backlog in about 30 s."""
+@pytest.mark.parametrize(
+    "extra_time_s", [pytest.param(200, id="drains"), pytest.param(0, id="throughput", marks=pytest.mark.benchmark)]
+)
+def test_backlog_never_drains_slow_uplink(stack, create_cluster, extra_time_s):
+    """The load takes a little over half of the uplink. The backlog shrinks once the mean rate exceeds the load."""
+
+    def measure_records_per_s():
+        return (cluster.get_status()["record_count"] - start_count) / (time.monotonic() - start_time)
+
     cluster = start_with_slow_uplink(create_cluster, "20mbit")
     bench = create_backlog(stack, cluster, paused_validator_count=40)
 
@@ -72,8 +79,7 @@ def test_backlog_never_drains_slow_uplink(stack, create_cluster):
     start_time, start_count = time.monotonic(), cluster.get_status()["record_count"]
     cluster.require_command("heal")
     time.sleep(100)
-    records_per_s = (cluster.get_status()["record_count"] - start_count) / (time.monotonic() - start_time)
-    assert records_per_s >= 5_000
+    assert wait_until(lambda: measure_records_per_s() >= 5_000, extra_time_s, 1), measure_records_per_s()
     assert cluster.write_records(timeout_s=40).status == 200
     assert bench.poll() is None
 
@@ -190,7 +196,7 @@ def cluster_with_dead_nameserver(stack, tmp_path, named_cluster):
 def test_dead_first_nameserver_blocks_peer_dials(cluster_with_dead_nameserver):
     cluster = cluster_with_dead_nameserver
     cluster.inject_fault("gateway_crash", gateways=[0], duration="1s")
-    time.sleep(5)
+    require_setup(wait_until(lambda: cluster.list_started_faults()[-1]["end_unix_ms"], 60), "the crash did not end")
     assert cluster.measure_write(85) <= 90
 
 

@@ -48,8 +48,9 @@ def test_cleaned_report_directory_fails_run(tmp_path, start_run, exit_code):
 def test_earlier_node_logs_stay_in_report(tmp_path, start_run):
     run = start_run(options=["--report-dir", "report"])
     run.save_records()
-    os.kill(run.get_pid("validators", 1), signal.SIGKILL)
-    time.sleep(1)
+    pid = run.get_pid("validators", 1)
+    os.kill(pid, signal.SIGKILL)
+    require_setup(wait_until(lambda: run.get_state()["validators"][1].get("pid") != pid, 60), "no exit was noticed")
     run.finish_run()
     require_setup(list(tmp_path.glob("report/node-logs/*")), "the first report has no node-logs")
 

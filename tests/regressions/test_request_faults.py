@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness.conditions import map_concurrently, require_setup
+from harness.conditions import map_concurrently, require_setup, wait_until
 from harness.records import BET
 
 
@@ -68,9 +68,13 @@ def test_bench_reads_use_up_faults(run):
 def test_idle_repetition_makes_run_inconclusive(start_run):
     """The app writes through two repetitions of the fault, and is idle during the third, as in a teardown."""
     run = start_run('[[faults]]\ntype = "lose_response"\nat = "1s"\nevery = "3s"\nduration = "1s"')
-    while sum(bool(fault["end_unix_ms"]) for fault in run.list_started_faults()) < 2:
+
+    def count_ended_faults():
+        return sum(bool(fault["end_unix_ms"]) for fault in run.list_started_faults())
+
+    while count_ended_faults() < 2:
         run.retry_write().require_body()
-    time.sleep(3.5)
+    require_setup(wait_until(lambda: count_ended_faults() >= 3, 60), "the third repetition did not end")
     report = run.finish_run()
     require_setup(any(fault["request_count"] for fault in report["faults"]), "the fault selected no request")
     assert report["verdict"] == "passed"

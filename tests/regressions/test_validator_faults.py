@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from harness.conditions import map_concurrently, require_setup, wait_until
-from harness.processes import BINARY, read_stat_fields, run_process, start_process
+from harness.processes import BINARY, read_stat_fields, run_process, send_signal, start_process
 from harness.records import build_bet
 
 
@@ -87,8 +87,7 @@ class RepairDelay:
 
 def test_failed_repair_counts_as_recovered(start_network):
     network, delays = start_network("seed = 1\nepoch_length = 4", validator_count=10), []
-    network.save_values(range(10))
-    time.sleep(2)
+    network.wait_for_height(network.save_values(range(10))[-1]["height"], "validators", range(10))
     network.inject_fault("gateway_crash", disk="wipe")
 
     def has_recovered():
@@ -253,9 +252,9 @@ def test_launch_without_quorum_is_not_refused(tmp_path):
 
 
 def test_heal_leaves_stopped_process(network):
-    network.inject_fault("delay", validators=[0], delay="10ms", duration="1s")
-    os.kill(network.get_pid("validators"), signal.SIGSTOP)
-    time.sleep(2)
+    fault_id = network.inject_fault("delay", validators=[0], delay="10ms", duration="1s")
+    send_signal([network.get_pid("validators")], signal.SIGSTOP)
+    require_setup(wait_until(lambda: network.list_started_faults()[-1]["end_unix_ms"], 60), f"fault {fault_id} is on")
 
     network.assert_command("heal")
     assert wait_until(lambda: network.call_node("/v1/status", role="validators", timeout_s=5).status == 200, 20)
