@@ -3,16 +3,12 @@
 import os
 import shutil
 import sys
-from collections.abc import Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from game_runs import PASSED, RESULTS_NAME, SEEDS, Result, run_tests
 
-# A run mostly waits for its faults.
-PARALLEL_RUN_COUNT = int(os.environ.get("WILDGATE_TEST_JOBS", "9"))
 # The records per second beside the game, with a stream consumer and the dashboard. 0 is a run without any of them.
 TRAFFIC_RATES = [int(rate) for rate in os.environ.get("WILDGATE_TEST_TRAFFIC", "0,200").split(",")]
 
@@ -38,28 +34,12 @@ def run_game(report_directory: Path, scenario: str, seed: int, *pytest_arguments
     return result
 
 
-@pytest.fixture(scope="module")
-def results(tmp_path_factory: pytest.TempPathFactory) -> Iterator[dict[tuple[str, int, int], Future[Result]]]:
-    arguments = {defect: ["card_game/test_house.py", f"--defect={defect}"] for defect in DEFECTS}
-    arguments |= {"card_game": ["card_game"], "hole_cards": ["hole_cards"]}
-    with ThreadPoolExecutor(PARALLEL_RUN_COUNT) as executor:
-        yield {
-            (name, seed, rate): executor.submit(
-                run_game, tmp_path_factory.mktemp(name), "app-hostile", seed, *words, traffic_rate=rate
-            )
-            for rate in TRAFFIC_RATES
-            for seed in SEEDS
-            for name, words in arguments.items()
-        }
-
-
 @pytest.mark.parametrize("name", ["card_game", "hole_cards", *DEFECTS])
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize("traffic_rate", TRAFFIC_RATES)
-def test_app_hostile_fails_only_the_defective_games(
-    results: dict[tuple[str, int, int], Future[Result]], name: str, seed: int, traffic_rate: int
-) -> None:
-    result = results[name, seed, traffic_rate].result()
+def test_app_hostile_fails_only_the_defective_games(tmp_path: Path, name: str, seed: int, traffic_rate: int) -> None:
+    arguments = ["card_game/test_house.py", f"--defect={name}"] if name in DEFECTS else [name]
+    result = run_game(tmp_path, "app-hostile", seed, *arguments, traffic_rate=traffic_rate)
     if name not in DEFECTS:
         assert result == PASSED
         return

@@ -1,17 +1,11 @@
 """The example's suite of short tests under `app-suite`: it passes, and exposes each seeded defect."""
 
 import json
-import os
-from collections.abc import Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from game_runs import PASSED, RESULTS_NAME, SEEDS, Result, run_tests
-
-# A run takes about a third of a core.
-PARALLEL_RUN_COUNT = int(os.environ.get("WILDGATE_TEST_JOBS", "5"))
 
 DISPLAY_TEST = "with two players > the display shows each bet once"
 LIST_TEST = "with two players > the table lists its bets"
@@ -44,22 +38,10 @@ def test_suite_passes_with_all_its_tests_at_once(tmp_path: Path) -> None:
     assert run_suite(tmp_path, 1, "", "--maxConcurrency=32") == PASSED
 
 
-@pytest.fixture(scope="module")
-def results(tmp_path_factory: pytest.TempPathFactory) -> Iterator[dict[tuple[str, int], Future[Result]]]:
-    with ThreadPoolExecutor(PARALLEL_RUN_COUNT) as executor:
-        yield {
-            (defect, seed): executor.submit(run_suite, tmp_path_factory.mktemp(f"{defect}-{seed}-"), seed, defect)
-            for seed in SEEDS
-            for defect in ["", *DEFECTS]
-        }
-
-
 @pytest.mark.parametrize("defect", ["", *DEFECTS])
 @pytest.mark.parametrize("seed", SEEDS)
-def test_app_suite_fails_only_the_defective_services(
-    results: dict[tuple[str, int], Future[Result]], defect: str, seed: int
-) -> None:
-    result = results[defect, seed].result()
+def test_app_suite_fails_only_the_defective_services(tmp_path: Path, defect: str, seed: int) -> None:
+    result = run_suite(tmp_path, seed, defect)
     if defect in FAILED_TESTS:
         assert result.exit_code == 1
         assert FAILED_TESTS[defect] in result.failures
@@ -68,8 +50,9 @@ def test_app_suite_fails_only_the_defective_services(
         assert result == (Result(4, "failed", {"retry_storm"}, {}) if defect else PASSED)
 
 
-def test_seed_fails_the_same_tests_again(results: dict[tuple[str, int], Future[Result]], tmp_path: Path) -> None:
-    assert run_suite(tmp_path, 1, "new_key").failures.keys() == results["new_key", 1].result().failures.keys()
+def test_seed_fails_the_same_tests_again(tmp_path_factory: pytest.TempPathFactory) -> None:
+    first, second = (run_suite(tmp_path_factory.mktemp("run"), 1, "new_key") for _ in range(2))
+    assert first.failures.keys() == second.failures.keys()
 
 
 def test_failed_test_is_shown_and_named_with_its_own_faults_and_findings(tmp_path: Path) -> None:

@@ -1,0 +1,6 @@
+"""Tests of scripts/test_runner."""
+
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "scripts/test_runner"))
