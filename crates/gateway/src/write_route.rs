@@ -76,7 +76,7 @@ pub(crate) async fn post_records(
     let reports_commit = !remote_nodes.is_empty() && write.as_ref().is_ok_and(has_draw);
     let admit_write = |write: ParsedWrite| {
         let mut arrival = gateway.app_observer.observe_arrival(key, &body, &write.request.records);
-        let result = gateway.request_faults.admit_write(&gateway.writes, write, &body);
+        let result = gateway.request_faults.admit_write(&gateway.writes, write, &parts.headers, &body);
         let (admission, mut faults) =
             result.inspect_err(|problem| gateway.app_observer.observe_refused_records(&arrival, problem))?;
         if let Some(faults) = &mut faults {
@@ -107,6 +107,12 @@ pub(crate) async fn post_records(
     // These share the connection's read buffer, and the wait can be long.
     drop((parts, body, reservation));
 
+    if let Some(loss) = faults.as_ref().and_then(|faults| faults.early_loss) {
+        let response = Box::pin(gateway.request_faults.withhold_receipt(loss, start_time, None)).await;
+        traced.set_fault(Some(loss.fault_id));
+        traced.lose_receipt(loss.get_status());
+        return Ok(response);
+    }
     let result = traced.request.wait_for(std::pin::pin!(wait_for_commit(admission))).await;
     watch.observe_result(&result).await;
     if let Err(problem) = &result {
@@ -117,6 +123,14 @@ pub(crate) async fn post_records(
     if reports_commit {
         Box::pin(remote_nodes.report_draw_commit(saved.receipt.height)).await;
     }
+    if let Some((fault_id, delay)) = faults.as_ref().and_then(|faults| faults.receipt_delay) {
+        traced.set_fault(Some(fault_id));
+        traced.record_delay(saved, delay);
+        traced
+            .request
+            .wait_for(Box::pin(gateway.request_faults.delay_receipt(fault_id, delay)).as_mut())
+            .await;
+    }
     if let Some(loss) = faults.and_then(|faults| gateway.request_faults.find_loss(faults, start_time)) {
         watch.withhold_receipt(loss.fault_id);
         remote_nodes.flush_messages(message_count).await;
@@ -125,9 +139,12 @@ pub(crate) async fn post_records(
         traced.record_delay(saved, Duration::ZERO);
         let response = traced
             .request
-            .wait_for(Box::pin(gateway.request_faults.withhold_receipt(loss, start_time)).as_mut())
+            .wait_for(
+                Box::pin(gateway.request_faults.withhold_receipt(loss, start_time, Some(saved.receipt)))
+                    .as_mut(),
+            )
             .await;
-        traced.lose_receipt((loss.mode != wildgate_node::LossMode::Reset).then_some(response.status()));
+        traced.lose_receipt(loss.get_status());
         return Ok(response);
     }
     if !remote_nodes.is_empty() && watch.get_retried_key().is_some() {

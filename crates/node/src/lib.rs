@@ -49,7 +49,7 @@ pub use crate::app_recorder::AppRecorder;
 pub use crate::request_fault::{
     APP_COUNTER_PREFIX, BEACON_USE_COUNTER, DIRECT_READ_COUNTER, ExpiryMode, FaultId, LossMode,
     RECEIPT_TIMEOUT, ROUND_SELECTION_PATH, RequestAction, RequestFault, RequestFilter, RequestLimit,
-    RoundSelection, format_request_counter,
+    RoundSelection, TruncationTarget, format_request_counter,
 };
 pub use crate::wall_clock::{get_confirmed_time_ms, get_unix_time_ms};
 

@@ -17,7 +17,7 @@ pub const RECEIPT_TIMEOUT: Duration = Duration::from_secs(30);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RequestFault {
     pub id: FaultId,
-    /// Seeds the choices of `RequestLimit::Probability`, and the offsets of `RequestAction::SplitEvent`.
+    /// Seeds the choices of `RequestLimit::Probability`, and the offsets at which a response is split or truncated.
     pub seed: u64,
     /// A scenario's fault selects only the requests that no injected fault has selected.
     pub is_from_scenario: bool,
@@ -33,12 +33,16 @@ pub struct RequestFilter {
     pub kind: Option<String>,
     /// A record's `key`, or a prefix of it followed by `*`.
     pub key: Option<String>,
+    /// The request's `Wildgate-Client`, or a prefix of it followed by `*`.
+    pub client: Option<String>,
     /// Whether that record has a draw.
     pub has_draw: Option<bool>,
     /// `once_per_kind` and `RequestLimit::Count` apply to each record key, and to each filter of a read.
     pub per_key: bool,
     /// Selects a request only if it has a matching record of a kind that no selected request had.
     pub once_per_kind: bool,
+    /// The matching requests that are left out first. They are counted as `per_key` and `once_per_kind` say.
+    pub skip: u64,
     pub limit: Option<RequestLimit>,
 }
 
@@ -84,6 +88,33 @@ pub enum RequestAction {
         delay: Option<Duration>,
     },
     LeakRound,
+    DropRequest,
+    SaveLate {
+        delay: Duration,
+    },
+    DelayReceipt {
+        delay: Duration,
+    },
+    TruncateResponse {
+        target: TruncationTarget,
+        /// The events that a stream delivers whole.
+        after_events: u64,
+    },
+    /// Without a `delay`, until the fault ends.
+    StallStream {
+        delay: Option<Duration>,
+        after_events: u64,
+    },
+}
+
+/// The responses that `RequestAction::TruncateResponse` selects.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TruncationTarget {
+    #[default]
+    Any,
+    Receipt,
+    Page,
+    Stream,
 }
 
 /// What a client gets instead of its receipt.
@@ -108,8 +139,8 @@ pub enum ExpiryMode {
 
 impl RequestFilter {
     /// `kind` and `key` are those of a record, or of a read's filter.
-    pub fn matches_labels(&self, kind: Option<&str>, key: Option<&str>) -> bool {
-        [(&self.kind, kind), (&self.key, key)].into_iter().all(|(pattern, text)| {
+    pub fn matches_labels(&self, kind: Option<&str>, key: Option<&str>, client: Option<&str>) -> bool {
+        [(&self.kind, kind), (&self.key, key), (&self.client, client)].into_iter().all(|(pattern, text)| {
             pattern.as_ref().is_none_or(|pattern| text.is_some_and(|text| matches_pattern(pattern, text)))
         })
     }
@@ -145,14 +176,30 @@ impl NodeFaults {
 impl RequestAction {
     /// Whether the operators apply the action, to the rounds of draws.
     pub fn is_about_rounds(self) -> bool {
-        matches!(self, Self::WithholdRound { .. } | Self::LeakRound)
+        matches!(self, Self::WithholdRound { .. } | Self::LeakRound | Self::DelayReceipt { .. })
+    }
+
+    pub fn selects_only_draws(self) -> bool {
+        matches!(self, Self::WithholdRound { .. } | Self::LeakRound | Self::ExpireRound { .. })
+    }
+
+    pub fn truncates(self, response: TruncationTarget) -> bool {
+        matches!(self, Self::TruncateResponse { target, .. } if target == response || target == TruncationTarget::Any)
+    }
+
+    pub fn is_about_open_streams(self) -> bool {
+        matches!(self, Self::BreakStream { .. } | Self::SplitEvent | Self::StallStream { .. })
+            || self.truncates(TruncationTarget::Stream)
     }
 
     pub fn is_about_reads(self) -> bool {
-        matches!(
-            self,
-            Self::RefuseRead { .. } | Self::ShortenPage { .. } | Self::BreakStream { .. } | Self::SplitEvent
-        )
+        matches!(self, Self::RefuseRead { .. } | Self::ShortenPage { .. })
+            || self.is_about_open_streams()
+            || self.truncates(TruncationTarget::Page)
+    }
+
+    pub fn is_about_writes(self) -> bool {
+        !self.is_about_reads() || self.truncates(TruncationTarget::Receipt)
     }
 
     /// How long a selected request stays affected; `None` if that lasts until the fault ends.
@@ -167,11 +214,18 @@ impl RequestAction {
                 Some(retry_window)
             }
             Self::SplitEvent => None,
-            Self::HoldWrite { delay } | Self::WithholdRound { delay } => delay,
+            Self::HoldWrite { delay } | Self::WithholdRound { delay } | Self::StallStream { delay, .. } => {
+                delay
+            }
+            Self::SaveLate { delay } => Some(delay),
+            // A draw's round is withheld for that long.
+            Self::DelayReceipt { delay } => Some(2 * delay),
             Self::RefuseRead { .. }
             | Self::ShortenPage { .. }
             | Self::BreakStream { .. }
             | Self::ExpireRound { .. }
+            | Self::DropRequest
+            | Self::TruncateResponse { .. }
             | Self::LeakRound => Some(Duration::ZERO),
         }
     }

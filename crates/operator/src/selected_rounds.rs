@@ -1,12 +1,16 @@
-//! The rounds that `withhold_round` and `leak_round` faults have selected.
+//! The rounds that `withhold_round`, `delay_receipt` and `leak_round` faults have selected.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use wildgate_node::{FaultId, RequestAction, RequestFault};
 use wildgate_types::{Height, Round};
 
 /// Further rounds of either kind are published as usual.
 pub(crate) const MAX_ROUND_COUNT: usize = 4_096;
+
+/// How long `delay_receipt` withholds a round if the gateway never reports its draw's commit.
+const MAX_COMMIT_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct SelectedRounds {
@@ -31,6 +35,11 @@ impl SelectedRounds {
             RequestAction::WithholdRound { delay } if self.withheld.len() < MAX_ROUND_COUNT => {
                 let release_time_ms = delay.map_or(u64::MAX, |delay| clock_ms + delay.as_millis() as u64);
                 self.withheld.entry((round, fault.id)).or_insert(release_time_ms);
+            }
+            // The gateway selects the round before the draw's commit, and again after it.
+            RequestAction::DelayReceipt { delay } if self.withheld.len() < MAX_ROUND_COUNT => {
+                let duration = if saved_height == Height(0) { MAX_COMMIT_WAIT } else { 2 * delay };
+                self.withheld.insert((round, fault.id), clock_ms + duration.as_millis() as u64);
             }
             RequestAction::LeakRound if self.leaked.len() < MAX_ROUND_COUNT => {
                 self.leaked.entry(round).or_insert(saved_height);

@@ -86,7 +86,8 @@ pub(crate) fn is_beacon_fault(fault: &FaultSummary) -> bool {
 /// When a request fault acted: from each selection until its delay ended. Spans that touch are merged.
 fn list_effect_spans(fault: &FaultSummary, samples: &[Sample], end_ms: u64) -> Vec<Range<u64>> {
     // The other faults delay a request only for as long as its client waits.
-    let is_delay_known = matches!(fault.fault_type, FaultType::HoldWrite | FaultType::WithholdRound);
+    let is_delay_known =
+        matches!(fault.fault_type, FaultType::HoldWrite | FaultType::WithholdRound | FaultType::DelayReceipt);
     let delay_ms = if is_delay_known { fault.max_delay_ms } else { 0 };
     let mut spans_ms = Vec::<Range<u64>>::new();
     for Range { start, end } in fault.list_selection_spans(samples) {

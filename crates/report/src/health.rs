@@ -25,11 +25,11 @@ pub(crate) struct Health {
 
 /// If the fault refuses or holds writes or drops their receipts: whether every write to its gateways fails or stalls.
 fn selects_all_writes(record: &FaultRecord) -> Option<bool> {
-    use RequestAction::{HoldWrite, LoseResponse, RefuseWrite};
+    use RequestAction::{DropRequest, HoldWrite, LoseResponse, RefuseWrite, SaveLate};
     let Effect::Request { action, filter, .. } = &record.fault.effect else { return None };
     let is_blocking = match action {
         HoldWrite { delay } => delay.is_none_or(|delay| delay.as_millis() >= STALL_THRESHOLD_MS.into()),
-        LoseResponse { .. } | RefuseWrite { .. } => true,
+        LoseResponse { .. } | RefuseWrite { .. } | DropRequest | SaveLate { .. } => true,
         _ => return None,
     };
     let normalized_filter = RequestFilter {

@@ -91,6 +91,7 @@ fn get_max_delay(record: &FaultRecord) -> Duration {
         RequestAction::HoldWrite { delay } | RequestAction::WithholdRound { delay } => {
             delay.unwrap_or(Duration::MAX)
         }
+        RequestAction::DelayReceipt { delay } | RequestAction::SaveLate { delay } => delay,
         RequestAction::LoseResponse { mode: LossMode::Hang, .. } | RequestAction::ExpireRound { .. } => {
             RECEIPT_TIMEOUT
         }

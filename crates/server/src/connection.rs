@@ -28,6 +28,7 @@ use crate::hyper_exchange::{
 };
 use crate::plain_request::{PlainRequest, encode_response, parse_plain_request};
 use crate::stall::StallDetector;
+use crate::truncation::Truncation;
 use crate::waiting_writes::{report_unserved_writes, report_waiting_writes};
 
 /// Bounds a request's headers, a plain request, and the read buffer of an exchange.
@@ -183,11 +184,15 @@ impl Connection<'_> {
                 PlainRequest::Other => break,
             };
             let response = check_reset(self.wait_for_response(pin!(response), &report_input).await?)?;
+            let missing_bytes = response.extensions().get().map_or(0, |cut: &Truncation| cut.missing_bytes);
             let bytes = encode_response(response).ok_or(ConnectionEnd::Closed)?;
-            let bytes = &bytes[self.disconnect.take_probe_byte_count()..];
+            let bytes = &bytes[self.disconnect.take_probe_byte_count()..bytes.len() - missing_bytes];
             // `write_all` alone would wait for the poller to report a new stream as writable.
             let sent_count = send(&self.stream, bytes, SendFlags::NOSIGNAL).unwrap_or(0);
             self.stream.write_all(&bytes[sent_count..]).await.map_err(|_| ConnectionEnd::Closed)?;
+            if missing_bytes > 0 {
+                return Err(ConnectionEnd::Closed);
+            }
             // Only hyper's responses are large enough to remain unsent.
             if self.is_configured && self.input.is_empty() && has_unsent_bytes(&self.stream) {
                 let (stream, budget) = (&self.stream, self.budget.as_ref());

@@ -33,6 +33,7 @@ use crate::connection::{
 use crate::disconnect::{DisconnectDetector, HALF_CLOSE_CHECK_INTERVAL, ResponseStage};
 use crate::plain_request::{encode_response, is_keep_alive};
 use crate::stall::StallDetector;
+use crate::truncation::apply_truncation;
 
 /// For the rest of a request that was answered early. A write's body has as long.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(60);
@@ -100,7 +101,8 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
                 budget.lock().replace(response_budget.clone());
             }
             Ok::<_, ConnectionEnd>(
-                check_reset(response)?.map(|body| ResponseBody { body, progress: progress.clone() }),
+                apply_truncation(check_reset(response)?)
+                    .map(|body| ResponseBody { body, progress: progress.clone() }),
             )
         })
     });

@@ -41,6 +41,7 @@ mod stream_trace;
 #[cfg(test)]
 mod test_log;
 mod thread_pool;
+mod truncation;
 mod view_history;
 mod waiting_writes;
 
@@ -62,4 +63,5 @@ pub use routes::build_read_router;
 pub use scheduler::ReadLimits;
 pub use server::{WriteRoute, serve_http, serve_with_writes};
 pub use source::{LogSource, ResponseEditor};
+pub use truncation::truncate_response;
 pub use waiting_writes::{UnservedRequest, WaitingRequest};

@@ -21,6 +21,7 @@ use crate::arrival::measure_arrival;
 use crate::half_close::{HalfClose, check_delivery};
 use crate::request_trace::{TracedRequest, describe_request};
 use crate::stream_trace::trace_stream;
+use crate::truncation::Truncation;
 
 const API_PREFIXES: [&str; 5] = ["/v1/records", "/v1/heights", "/v1/draws", "/v1/proofs/", "/v1/status"];
 
@@ -86,6 +87,10 @@ async fn trace_read(State(recorder): State<AppRecorder>, request: Request, next:
     }
     if let Some(ReadCursor::Stream { start, position }) = response.extensions_mut().remove() {
         return response.map(|body| trace_stream(body, traced, start, position));
+    }
+    if let Some(&Truncation { fault_id, .. }) = response.extensions().get() {
+        traced.edit_response(|entry| entry.fault = Some(fault_id));
+        traced.end_request(Delivery::Lost);
     }
     traced.end_request(if is_unknown { Delivery::Unknown } else { Delivery::Sent });
     response

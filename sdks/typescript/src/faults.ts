@@ -31,6 +31,10 @@ interface RequestSelector {
   /** A trailing `*` matches a prefix, as in `key`. */
   kind?: string;
   key?: string;
+  /** The `name` of the client that sends the request. */
+  client?: string;
+  /** The matching requests that are left out first. */
+  skip?: number;
   /** `count` and `once_per_kind` apply to each record key, and to each filter of a read. */
   per_key?: boolean;
   once_per_kind?: boolean;
@@ -65,7 +69,14 @@ export type Fault = { duration?: string } & (
       retry_after?: string;
       retry_window?: string;
     } & WriteSelector)
-  | ({ type: "hold_write"; delay?: string } & WriteSelector)
+  | ({ type: "hold_write" | "save_late" | "delay_receipt"; delay?: string } & WriteSelector)
+  | ({ type: "drop_request" } & WriteSelector)
+  | ({
+      type: "truncate_response";
+      mode?: "any" | "receipt" | "page" | "stream";
+      after_events?: number;
+    } & WriteSelector)
+  | ({ type: "stall_stream"; delay?: string; after_events?: number } & RequestSelector)
   | ({ type: "withhold_round"; delay?: string } & RequestSelector)
   | ({ type: "expire_round"; mode?: "refuse" | "late" } & RequestSelector)
   | ({ type: "leak_round" | "split_event" } & RequestSelector)

@@ -31,6 +31,7 @@ mod readers;
 mod recovery;
 mod released_data;
 mod request_faults;
+mod response_faults;
 mod run_report;
 mod run_signals;
 mod rust_sdk;

@@ -75,13 +75,20 @@ fn describe_action(action: RequestAction) -> Option<String> {
         RequestAction::RefuseWrite { status, retry_window, .. } => {
             Some(add_window(status.to_string(), retry_window))
         }
-        RequestAction::HoldWrite { delay } | RequestAction::WithholdRound { delay } => {
-            delay.map(|delay| TimeSpan::from(delay).to_string())
-        }
+        RequestAction::HoldWrite { delay }
+        | RequestAction::WithholdRound { delay }
+        | RequestAction::StallStream { delay, .. } => delay.map(|delay| TimeSpan::from(delay).to_string()),
         RequestAction::BreakStream { after_events, .. } => Some(format!("after_events {after_events}")),
         RequestAction::ExpireRound { mode } => Some(Mode::from(mode).to_string()),
         RequestAction::ShortenPage { limit } => Some(format!("limit {limit}")),
-        RequestAction::LeakRound | RequestAction::RefuseRead { .. } | RequestAction::SplitEvent => None,
+        RequestAction::SaveLate { delay } | RequestAction::DelayReceipt { delay } => {
+            Some(TimeSpan::from(delay).to_string())
+        }
+        RequestAction::TruncateResponse { target, .. } => Some(Mode::from(target).to_string()),
+        RequestAction::DropRequest
+        | RequestAction::LeakRound
+        | RequestAction::RefuseRead { .. }
+        | RequestAction::SplitEvent => None,
     }
 }
 
@@ -89,8 +96,10 @@ fn describe_filter(filter: &RequestFilter) -> impl Iterator<Item = String> {
     let details = [
         filter.kind.as_ref().map(|kind| format!("kind {kind:?}")),
         filter.key.as_ref().map(|key| format!("key {key:?}")),
+        filter.client.as_ref().map(|client| format!("client {client:?}")),
         filter.has_draw.map(|has_draw| format!("has_draw {has_draw}")),
         filter.once_per_kind.then(|| "once per kind".to_owned()),
+        (filter.skip > 0).then(|| format!("skip {}", filter.skip)),
         filter.limit.map(|limit| match limit {
             RequestLimit::Count(count) => format!("count {count}"),
             RequestLimit::Probability(probability) => format!("probability {probability}"),

@@ -72,7 +72,7 @@ pub struct FaultFields {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long, num_args = 0..=1, default_missing_value = "true")]
     pub one_way: Option<bool>,
-    /// delay, beacon_delay: the added latency; hold_write, withhold_round: the time until the release [default: until the fault ends]
+    /// delay, beacon_delay: the added latency; hold_write, withhold_round, stall_stream: the time until the release [default: until the fault ends]; delay_receipt [default: 100ms]; save_late [default: 2s]
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long)]
     pub delay: Option<TimeSpan>,
@@ -104,7 +104,11 @@ pub struct FaultFields {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long)]
     pub key: Option<String>,
-    /// lose_response, refuse_write, hold_write: whether that record has a draw [default: either]
+    /// Request faults: the request's `Wildgate-Client` header; a trailing `*` matches a prefix [default: any]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long, value_name = "NAME")]
+    pub client: Option<String>,
+    /// Faults on writes: whether that record has a draw [default: either]
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long, num_args = 0..=1, default_missing_value = "true")]
     pub has_draw: Option<bool>,
@@ -116,6 +120,10 @@ pub struct FaultFields {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long, num_args = 0..=1, default_missing_value = "true")]
     pub once_per_kind: Option<bool>,
+    /// Request faults: leave out this many matching requests first [default: 0]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long, value_name = "N")]
+    pub skip: Option<u64>,
     /// Request faults: end after selecting this many requests [default: no limit]
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long, value_name = "N")]
@@ -128,9 +136,9 @@ pub struct FaultFields {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long, num_args = 0..=1, default_missing_value = "true")]
     pub optional: Option<bool>,
-    /// lose_response: what the client gets instead of the receipt: reset, 504 or hang; expire_round: refuse or late [default: reset, or refuse]
+    /// lose_response: what the client gets instead of the receipt: reset, 504 or hang; expire_round: refuse or late; truncate_response: any, receipt, page or stream [default: the first]
     #[serde(default, deserialize_with = "deserialize_mode", skip_serializing_if = "Option::is_none")]
-    #[schemars(with = "Option<String>", extend("enum" = ["reset", "504", "hang", "refuse", "late"]))]
+    #[schemars(with = "Option<String>", extend("enum" = ["reset", "504", "hang", "refuse", "late", "any", "receipt", "page", "stream"]))]
     #[arg(long, value_parser = parse_name::<Mode>)]
     pub mode: Option<Mode>,
     /// lose_response, refuse_write: the time for which retries are affected too [default: 0s]
@@ -149,7 +157,7 @@ pub struct FaultFields {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long, value_name = "N")]
     pub limit: Option<u64>,
-    /// break_stream: the events that a stream delivers before it is closed [default: 1]
+    /// break_stream: the events that a stream delivers before it is closed [default: 1]; stall_stream, truncate_response: before the fault acts [default: 0]
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long, value_name = "N")]
     pub after_events: Option<u64>,
@@ -180,6 +188,8 @@ impl FaultFields {
             ("kind", self.kind.is_some()),
             ("key", self.key.is_some()),
             ("once_per_kind", self.once_per_kind.is_some()),
+            ("client", self.client.is_some()),
+            ("skip", self.skip.is_some()),
             ("count", self.count.is_some()),
             ("probability", self.probability.is_some()),
             ("optional", self.optional.is_some()),

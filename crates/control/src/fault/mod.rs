@@ -79,6 +79,11 @@ impl Fault {
                 RequestAction::RefuseRead { .. } => FaultType::RefuseRead,
                 RequestAction::ShortenPage { .. } => FaultType::ShortenPage,
                 RequestAction::SplitEvent => FaultType::SplitEvent,
+                RequestAction::DropRequest => FaultType::DropRequest,
+                RequestAction::SaveLate { .. } => FaultType::SaveLate,
+                RequestAction::DelayReceipt { .. } => FaultType::DelayReceipt,
+                RequestAction::TruncateResponse { .. } => FaultType::TruncateResponse,
+                RequestAction::StallStream { .. } => FaultType::StallStream,
             },
         }
     }

@@ -3,7 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use wildgate_node::{ExpiryMode, LossMode};
+use wildgate_node::{ExpiryMode, LossMode, TruncationTarget};
 
 use crate::input::Name;
 use crate::role::Role;
@@ -81,33 +81,38 @@ pub enum FaultType {
     /// A stream's events arrive in several pieces
     #[value(alias = "split-event")]
     SplitEvent,
+    /// A write's connection is reset before its admission
+    #[value(alias = "drop-request")]
+    DropRequest,
+    /// A write gets 504 at once, and is saved later
+    #[value(alias = "save-late")]
+    SaveLate,
+    /// A write is saved, and its receipt is delivered later
+    #[value(alias = "delay-receipt")]
+    DelayReceipt,
+    /// A receipt, a page or a stream ends at a seeded byte
+    #[value(alias = "truncate-response")]
+    TruncateResponse,
+    /// An open stream sends no byte
+    #[value(alias = "stall-stream")]
+    StallStream,
 }
 
 impl FaultType {
     pub fn get_target_role(self) -> Role {
         match self {
             Self::Hostile | Self::Crash | Self::Pause | Self::Partition | Self::Delay => Role::Validator,
-            Self::GatewayCrash
-            | Self::LoseResponse
-            | Self::RefuseWrite
-            | Self::HoldWrite
-            | Self::BreakStream
-            | Self::WithholdRound
-            | Self::LeakRound
-            | Self::ExpireRound
-            | Self::RefuseRead
-            | Self::ShortenPage
-            | Self::SplitEvent => Role::Gateway,
             Self::BeaconStall | Self::BeaconDelay | Self::BeaconDrift | Self::BeaconEquivocation => {
                 Role::Operator
             }
+            _ => Role::Gateway,
         }
     }
 
     /// The fields that apply, besides `type`, `at`, `every` and `duration`.
     pub fn list_fields(self) -> Vec<&'static str> {
-        const FILTER: &[&str] = &["kind", "key", "per_key", "once_per_kind"];
-        const LIMIT: &[&str] = &["count", "probability", "optional", "gateways"];
+        const FILTER: &[&str] = &["kind", "key", "client", "per_key", "once_per_kind"];
+        const LIMIT: &[&str] = &["skip", "count", "probability", "optional", "gateways"];
         const BEACON: &[&str] = &["operators", "duration_from"];
         match self {
             Self::Hostile => vec!["validators", "behaviors", "censored_key"],
@@ -124,7 +129,12 @@ impl FaultType {
             Self::RefuseWrite => {
                 [&["status", "retry_after", "retry_window", "has_draw"], FILTER, LIMIT].concat()
             }
-            Self::HoldWrite => [&["delay", "has_draw"], FILTER, LIMIT].concat(),
+            Self::HoldWrite | Self::SaveLate | Self::DelayReceipt => {
+                [&["delay", "has_draw"], FILTER, LIMIT].concat()
+            }
+            Self::DropRequest => [&["has_draw"], FILTER, LIMIT].concat(),
+            Self::TruncateResponse => [&["mode", "after_events", "has_draw"], FILTER, LIMIT].concat(),
+            Self::StallStream => [&["delay", "after_events"], FILTER, LIMIT].concat(),
             Self::WithholdRound => [&["delay"], FILTER, LIMIT].concat(),
             Self::BreakStream => [&["after_events", "wait_for_event"], FILTER, LIMIT].concat(),
             Self::LeakRound | Self::SplitEvent => [FILTER, LIMIT].concat(),
@@ -135,7 +145,7 @@ impl FaultType {
     }
 }
 
-/// The `mode` of `lose_response` or of `expire_round`.
+/// The `mode` of `lose_response`, `expire_round` or `truncate_response`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, strum::Display, strum::VariantArray)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
@@ -147,6 +157,10 @@ pub enum Mode {
     Hang,
     Refuse,
     Late,
+    Any,
+    Receipt,
+    Page,
+    Stream,
 }
 
 impl From<LossMode> for Mode {
@@ -164,6 +178,17 @@ impl From<ExpiryMode> for Mode {
         match mode {
             ExpiryMode::Refuse => Self::Refuse,
             ExpiryMode::Late => Self::Late,
+        }
+    }
+}
+
+impl From<TruncationTarget> for Mode {
+    fn from(target: TruncationTarget) -> Self {
+        match target {
+            TruncationTarget::Any => Self::Any,
+            TruncationTarget::Receipt => Self::Receipt,
+            TruncationTarget::Page => Self::Page,
+            TruncationTarget::Stream => Self::Stream,
         }
     }
 }

@@ -1,6 +1,10 @@
 //! Turns `FaultFields` into a `Fault`, with every check that does not depend on the network.
 
-use wildgate_node::{Delay, ExpiryMode, LossMode, RequestAction, RequestFilter, RequestLimit};
+use std::time::Duration;
+
+use wildgate_node::{
+    Delay, ExpiryMode, LossMode, RequestAction, RequestFilter, RequestLimit, TruncationTarget,
+};
 use wildgate_types::Behavior;
 
 use super::{DurationOrigin, Effect, Fault, FaultFields, FaultType, Mode, Selector};
@@ -11,6 +15,8 @@ pub(super) const DEFAULT_REFUSAL_STATUS: u16 = 429;
 pub(super) const DEFAULT_EVENT_COUNT: u64 = 1;
 pub(super) const DEFAULT_PAGE_LIMIT: u64 = 1;
 pub(super) const DEFAULT_RETRY_AFTER_S: u32 = 1;
+pub(super) const DEFAULT_SAVE_DELAY: Duration = Duration::from_secs(2);
+pub(super) const DEFAULT_RECEIPT_DELAY: Duration = Duration::from_millis(100);
 const MIN_REPEAT_PERIOD: TimeSpan = TimeSpan::from_milliseconds(100);
 const MAX_PATTERN_BYTES: usize = 1_024;
 const MAX_DRIFT_MS_PER_S: f64 = 1e6;
@@ -76,8 +82,12 @@ impl FaultFields {
     }
 
     fn check_patterns(&self) -> Result<(), FieldError> {
-        for (field, text) in [("censored_key", &self.censored_key), ("kind", &self.kind), ("key", &self.key)]
-        {
+        for (field, text) in [
+            ("censored_key", &self.censored_key),
+            ("kind", &self.kind),
+            ("key", &self.key),
+            ("client", &self.client),
+        ] {
             let (length, limit) = (text.as_ref().map_or(0, String::len), MAX_PATTERN_BYTES);
             check_field!(length <= limit, field, "has {length} bytes; expected at most {limit}");
         }
@@ -132,6 +142,25 @@ impl FaultFields {
                 self.parse_selection(RequestAction::ShortenPage { limit })?
             }
             FaultType::SplitEvent => self.parse_selection(RequestAction::SplitEvent)?,
+            FaultType::DropRequest => self.parse_selection(RequestAction::DropRequest)?,
+            FaultType::SaveLate => {
+                self.parse_selection(RequestAction::SaveLate { delay: delay.unwrap_or(DEFAULT_SAVE_DELAY) })?
+            }
+            FaultType::DelayReceipt => self.parse_selection(RequestAction::DelayReceipt {
+                delay: delay.unwrap_or(DEFAULT_RECEIPT_DELAY),
+            })?,
+            FaultType::TruncateResponse => {
+                use TruncationTarget::{Any, Page, Receipt, Stream};
+                let target = self.parse_mode(&[Any, Receipt, Page, Stream])?;
+                self.parse_selection(RequestAction::TruncateResponse {
+                    target,
+                    after_events: self.after_events.unwrap_or(0),
+                })?
+            }
+            FaultType::StallStream => self.parse_selection(RequestAction::StallStream {
+                delay,
+                after_events: self.after_events.unwrap_or(0),
+            })?,
         })
     }
 
@@ -186,7 +215,9 @@ impl FaultFields {
         let filter = RequestFilter {
             kind: self.kind.clone(),
             key: self.key.clone(),
+            client: self.client.clone(),
             has_draw: self.has_draw,
+            skip: self.skip.unwrap_or(0),
             per_key: self.per_key.unwrap_or(false),
             once_per_kind: self.once_per_kind.unwrap_or(false),
             limit: self.count.map(RequestLimit::Count).or(self.probability.map(RequestLimit::Probability)),

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use wildgate_node::{ExpiryMode, LossMode, RequestAction, RequestFilter, RequestLimit};
+use wildgate_node::{ExpiryMode, LossMode, RequestAction, RequestFilter, RequestLimit, TruncationTarget};
 
 use super::parsing::{
-    DEFAULT_EVENT_COUNT, DEFAULT_PAGE_LIMIT, DEFAULT_REFUSAL_STATUS, DEFAULT_RETRY_AFTER_S,
+    DEFAULT_EVENT_COUNT, DEFAULT_PAGE_LIMIT, DEFAULT_RECEIPT_DELAY, DEFAULT_REFUSAL_STATUS,
+    DEFAULT_RETRY_AFTER_S, DEFAULT_SAVE_DELAY,
 };
 use super::{Disk, DurationOrigin, Effect, Fault, FaultFields};
 use crate::role::Role;
@@ -89,7 +90,21 @@ impl FaultFields {
             }
             RequestAction::RefuseRead { retry_after_s } => self.set_retry_after(retry_after_s),
             RequestAction::ShortenPage { limit } => self.limit = omit_default(limit, DEFAULT_PAGE_LIMIT),
-            RequestAction::LeakRound | RequestAction::SplitEvent => {}
+            RequestAction::SaveLate { delay } => {
+                self.delay = omit_default(delay, DEFAULT_SAVE_DELAY).map(Into::into)
+            }
+            RequestAction::DelayReceipt { delay } => {
+                self.delay = omit_default(delay, DEFAULT_RECEIPT_DELAY).map(Into::into)
+            }
+            RequestAction::TruncateResponse { target, after_events } => {
+                self.mode = omit_default(target, TruncationTarget::default()).map(Into::into);
+                self.after_events = omit_default(after_events, 0);
+            }
+            RequestAction::StallStream { delay, after_events } => {
+                self.delay = delay.map(Into::into);
+                self.after_events = omit_default(after_events, 0);
+            }
+            RequestAction::LeakRound | RequestAction::SplitEvent | RequestAction::DropRequest => {}
         }
     }
 
@@ -101,7 +116,9 @@ impl FaultFields {
     fn set_filter(&mut self, filter: RequestFilter) {
         self.kind = filter.kind;
         self.key = filter.key;
+        self.client = filter.client;
         self.has_draw = filter.has_draw;
+        self.skip = omit_default(filter.skip, 0);
         self.per_key = omit_default(filter.per_key, false);
         self.once_per_kind = omit_default(filter.once_per_kind, false);
         match filter.limit {

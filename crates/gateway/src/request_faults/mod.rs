@@ -1,6 +1,7 @@
 //! Applies the faults that select requests. While none is in force, a request costs one check.
 
 mod expiry;
+mod late_saves;
 mod operators;
 mod reads;
 mod refusals;
@@ -25,6 +26,7 @@ use wildgate_node::{AppRecorder, FaultId, NodeConfig, NodeFaults, RequestAction,
 use wildgate_server::require_control_token;
 
 use self::expiry::DrawEvent;
+use self::late_saves::WriteEvent;
 use self::operators::OperatorClient;
 pub(crate) use self::reads::add_read_faults;
 use self::refusals::RefusalWindow;
@@ -37,7 +39,7 @@ use crate::remote_nodes::{GatewayMessage, RemoteNodes, SELECTIONS_PATH};
 
 /// The bodies of the writes that wait for a fault's release. Further ones get 429.
 const MAX_HELD_BYTES: usize = 128 << 20;
-const MAX_DRAW_EVENT_COUNT: usize = 1_024;
+const MAX_EVENT_COUNT: usize = 1_024;
 
 pub(crate) struct RequestFaults {
     /// Where the selected requests are reported.
@@ -54,6 +56,7 @@ pub(crate) struct RequestFaults {
     /// By the hash of the records, because a client may retry a refused write under a new key.
     refusal_windows: Mutex<HashMap<ShortHash, RefusalWindow>>,
     draw_events: broadcast::Sender<DrawEvent>,
+    write_events: broadcast::Sender<WriteEvent>,
     /// The highest on-demand round that `expire_round` closes or has closed.
     expiring_round: AtomicU64,
 }
@@ -86,7 +89,8 @@ impl RequestFaults {
             loss_windows: Mutex::default(),
             refusal_windows: Mutex::default(),
             expiring_round: AtomicU64::new(0),
-            draw_events: broadcast::Sender::new(MAX_DRAW_EVENT_COUNT),
+            draw_events: broadcast::Sender::new(MAX_EVENT_COUNT),
+            write_events: broadcast::Sender::new(MAX_EVENT_COUNT),
         }))
     }
 

@@ -1,4 +1,4 @@
-//! Tells the operators which rounds a `withhold_round` or `leak_round` fault has selected.
+//! Tells the operators which rounds a `withhold_round`, `delay_receipt` or `leak_round` fault has selected.
 
 use std::time::Duration;
 
@@ -34,6 +34,9 @@ impl OperatorClient {
 
     /// Returns once every operator applies the fault to the rounds, or has failed to answer.
     pub async fn send_selection(&self, selection: &Selection, saved_height: Option<Height>) {
+        if selection.rounds.is_empty() {
+            return;
+        }
         let body = RoundSelection {
             fault_id: selection.fault_id,
             rounds: selection.rounds.clone(),

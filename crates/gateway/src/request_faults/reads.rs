@@ -1,4 +1,4 @@
-//! The layer in front of the read routes, where faults refuse a read, shorten its page or wrap its stream.
+//! The layer in front of the read routes, where faults refuse a read, shorten or truncate its page, or wrap its stream.
 
 use std::sync::Arc;
 
@@ -13,10 +13,11 @@ use serde::de::DeserializeOwned;
 use tower_service::Service;
 use wildgate_api::Problem;
 use wildgate_findings::{INTERNAL_USER_AGENT, ReadCursor, is_app_request};
-use wildgate_node::RequestAction;
+use wildgate_node::{RequestAction, TruncationTarget};
+use wildgate_server::truncate_response;
 
 use super::RequestFaults;
-use super::selection::Selection;
+use super::selection::{Candidates, Selection};
 use super::streams::wrap_stream;
 use super::summary::{Labels, RequestSummary};
 
@@ -67,7 +68,7 @@ async fn answer_read(State(reads): State<Arc<ReadFaults>>, mut request: Request,
         Some(position) => reads.read_labels(&position).await.unwrap_or_default(),
         None => Labels { kind, key, draw: None },
     };
-    let summary = RequestSummary::from_read(route, filter);
+    let summary = RequestSummary::from_read(route, filter).with_client(request.headers());
     for candidates in reads.faults.selector.list_candidates(&summary) {
         if let Some(selection) =
             candidates.select_request(|action| matches!(action, RequestAction::RefuseRead { .. }))
@@ -85,7 +86,7 @@ async fn answer_read(State(reads): State<Arc<ReadFaults>>, mut request: Request,
     }
     let mut response = next.run(request).await;
     if route != STREAM_ROUTE || !response.status().is_success() {
-        return response;
+        return truncate_page(response, &reads.faults, &summary);
     }
     // The app has read only the events that the faults let through.
     let delivered_position = Arc::default();
@@ -93,6 +94,19 @@ async fn answer_read(State(reads): State<Arc<ReadFaults>>, mut request: Request,
         *position = Arc::clone(&delivered_position);
     }
     response.map(|body| wrap_stream(body, &reads.faults, summary, delivered_position))
+}
+
+fn truncate_page(response: Response, faults: &RequestFaults, summary: &RequestSummary) -> Response {
+    if !response.status().is_success() {
+        return response;
+    }
+    let select_request =
+        |candidates: Candidates| candidates.select_request(|action| action.truncates(TruncationTarget::Page));
+    let Some(mut selection) = faults.selector.list_candidates(summary).into_iter().find_map(select_request)
+    else {
+        return response;
+    };
+    truncate_response(response, selection.confirm_request(), selection.get_truncation_fraction())
 }
 
 fn refuse_read(mut selection: Selection) -> Response {

@@ -144,22 +144,34 @@ impl RequestSelector {
         fault: &RequestFault,
         request: &RequestSummary,
     ) -> Option<Selection> {
-        let mut matches =
-            request.labels.iter().enumerate().filter(|(_, labels)| is_match(fault, labels)).peekable();
+        let mut matches = request
+            .labels
+            .iter()
+            .enumerate()
+            .filter(|(_, labels)| is_match(fault, request, labels))
+            .peekable();
         matches.peek().filter(|_| !fault.is_exhausted)?;
         let fault_hash = hash_text(fault.id, None);
         let own_hash = fault_hash ^ self.gateway_hash;
         let limit_hash = if fault.filter.per_key { own_hash } else { fault_hash };
         let mut counter_ids = BTreeSet::new();
         let take_turns = |counters: &mut Counters| {
+            let max_count = if fault.filter.per_key { MAX_COUNTED_RECORD_COUNT } else { usize::MAX };
+            let mut matches: Vec<_> = matches.take(max_count).collect();
+            if fault.filter.skip > 0 {
+                let get_id = |labels| hash_skip_scope(fault, request, labels) ^ limit_hash;
+                let mut skipped_ids = BTreeSet::from_iter(matches.iter().map(|(_, labels)| get_id(labels)));
+                skipped_ids.retain(|id| counters.get_count(*id) < fault.filter.skip);
+                skipped_ids.iter().for_each(|id| _ = counters.add_count(*id, 1));
+                matches.retain(|(_, labels)| !skipped_ids.contains(&get_id(labels)));
+            }
             let has_turn = |(_, labels): &(usize, &Labels)| {
                 let limits = list_limits(fault, request, labels).map(|(id, limit)| (id ^ limit_hash, limit));
                 let has_turn = limits.clone().all(|(id, limit)| counters.get_count(id) < limit);
                 counter_ids.extend(limits.filter(|_| has_turn).map(|(id, _)| id));
                 has_turn
             };
-            let max_count = if fault.filter.per_key { MAX_COUNTED_RECORD_COUNT } else { usize::MAX };
-            let matches: Vec<_> = matches.take(max_count).filter(has_turn).collect();
+            matches.retain(has_turn);
             let subject = request.hash_subject(matches.first()?.1);
             let seed = fault.seed ^ subject;
             if let Some(RequestLimit::Probability(probability)) = fault.filter.limit {
@@ -221,12 +233,22 @@ impl Candidates<'_> {
     }
 }
 
-pub(super) fn is_match(fault: &RequestFault, labels: &Labels) -> bool {
-    let selects_draws =
-        fault.action.is_about_rounds() || matches!(fault.action, RequestAction::ExpireRound { .. });
-    let has_draw = fault.filter.has_draw.or(selects_draws.then_some(true));
+pub(super) fn is_match(fault: &RequestFault, request: &RequestSummary, labels: &Labels) -> bool {
+    let has_draw = fault.filter.has_draw.or(fault.action.selects_only_draws().then_some(true));
     has_draw.is_none_or(|has_draw| has_draw == labels.draw.is_some())
-        && fault.filter.matches_labels(labels.kind.as_deref(), labels.key.as_deref())
+        && fault.filter.matches_labels(
+            labels.kind.as_deref(),
+            labels.key.as_deref(),
+            request.client.as_deref(),
+        )
+}
+
+/// The id of the counter of the requests that `skip` has left out.
+fn hash_skip_scope(fault: &RequestFault, request: &RequestSummary, labels: &Labels) -> u64 {
+    let subject = if fault.filter.per_key { request.hash_subject(labels) } else { 0 };
+    [Some("skip"), labels.kind.as_deref().filter(|_| fault.filter.once_per_kind)]
+        .into_iter()
+        .fold(subject, hash_text)
 }
 
 /// The id and the limit of each counter that the selection of `labels` raises.
@@ -260,6 +282,11 @@ impl Selection {
         self.report_id = self.selector.allocate_report_id(request_count);
         self.report_request();
         self.fault_id
+    }
+
+    /// Where `truncate_response` ends a body or an event.
+    pub fn get_truncation_fraction(&self) -> f64 {
+        derive_fraction(self.seed, 0)
     }
 
     /// Adds the position to the report of a confirmed selection.

@@ -1,4 +1,4 @@
-//! `break_stream` ends an event stream between two events, and `split_event` delivers its events in pieces.
+//! The faults on an open event stream: they end it between or inside events, stall it, or deliver it in pieces.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -7,12 +7,13 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream, Bytes};
-use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt};
 use tokio::sync::watch;
-use wildgate_node::{FaultId, NodeFaults, RequestAction, RequestFault};
+use wildgate_node::{FaultId, NodeFaults, RequestAction, RequestFault, TruncationTarget};
 
 use super::RequestFaults;
-use super::selection::{RequestSelector, derive_fraction, is_match};
+use super::selection::{Selection, derive_fraction, is_match};
 use super::summary::RequestSummary;
 use crate::trusted::store_stream_position;
 
@@ -23,17 +24,19 @@ const MAX_PAUSE_COUNT: usize = 4;
 
 pub(super) fn wrap_stream(
     body: Body,
-    faults: &RequestFaults,
+    faults: &Arc<RequestFaults>,
     request: RequestSummary<'static>,
     delivered_position: Arc<AtomicU64>,
 ) -> Body {
     let mut stream = FaultyStream {
         chunks: body.into_data_stream(),
         faults: faults.faults.clone(),
-        selector: faults.selector.clone(),
+        request_faults: faults.clone(),
         request,
         states: BTreeMap::new(),
         is_broken: false,
+        stall: None,
+        uncut: Bytes::new(),
         event_count: 0,
         delivered_position,
         chunk: Bytes::new(),
@@ -60,10 +63,14 @@ struct FaultyStream {
     /// Each has whole events.
     chunks: BodyDataStream,
     faults: watch::Receiver<NodeFaults>,
-    selector: Arc<RequestSelector>,
+    request_faults: Arc<RequestFaults>,
     request: RequestSummary<'static>,
     states: BTreeMap<FaultId, FaultState>,
     is_broken: bool,
+    /// Completes when a `stall_stream` lets the stream continue.
+    stall: Option<BoxFuture<'static, ()>>,
+    /// The events of the last chunk that follow the stall.
+    uncut: Bytes,
     event_count: u64,
     /// The position after the last event that is delivered whole.
     delivered_position: Arc<AtomicU64>,
@@ -89,17 +96,22 @@ impl FaultyStream {
             if self.is_broken {
                 return None;
             }
-            tokio::select! {
-                biased;
-                Ok(()) = self.faults.changed() => self.follow_faults(),
-                chunk = self.chunks.next() => match chunk? {
-                    Ok(chunk) => {
-                        self.cut_chunk(chunk);
-                        self.chunk = self.unsent.clone();
-                    }
-                    Err(error) => return Some(Err(error)),
-                },
+            if let Some(stall) = self.stall.take() {
+                stall.await;
             }
+            if self.uncut.is_empty() {
+                tokio::select! {
+                    biased;
+                    Ok(()) = self.faults.changed() => self.follow_faults(),
+                    chunk = self.chunks.next() => match chunk? {
+                        Ok(chunk) => self.uncut = chunk,
+                        Err(error) => return Some(Err(error)),
+                    },
+                }
+            }
+            let chunk = std::mem::take(&mut self.uncut);
+            self.cut_chunk(chunk);
+            self.chunk = self.unsent.clone();
         }
         if (1..=MAX_PAUSE_COUNT).contains(&self.piece_index) {
             tokio::time::sleep(PIECE_INTERVAL).await;
@@ -117,23 +129,52 @@ impl FaultyStream {
         let faults = self.faults.borrow_and_update().clone();
         self.states.retain(|id, _| faults.find_request_fault(*id).is_some());
         for fault in list_faults(&faults) {
-            let is_relevant =
-                matches!(fault.action, RequestAction::BreakStream { .. } | RequestAction::SplitEvent);
-            if is_relevant && !self.states.contains_key(&fault.id) && is_match(fault, &self.request.labels[0])
+            if fault.action.is_about_open_streams()
+                && !self.states.contains_key(&fault.id)
+                && is_match(fault, &self.request, &self.request.labels[0])
             {
                 self.states.insert(fault.id, FaultState::default());
                 if fault.action == (RequestAction::BreakStream { after_events: 0, wait_for_event: false }) {
                     self.is_broken = self.is_broken || self.select_stream(fault).is_some();
                 }
+                self.select_stall(fault);
             }
         }
     }
 
-    /// Returns the selection's seed.
-    fn select_stream(&self, fault: &RequestFault) -> Option<u64> {
-        let mut selection = self.selector.select_by_fault(fault, &self.request)?;
+    fn select_stream(&self, fault: &RequestFault) -> Option<Selection> {
+        let mut selection = self.request_faults.selector.select_by_fault(fault, &self.request)?;
         selection.confirm_request();
-        Some(selection.seed)
+        Some(selection)
+    }
+
+    fn has_event_count(&self, fault: &RequestFault, event_count: u64) -> bool {
+        self.states.get(&fault.id).is_some_and(|state| state.event_count == event_count)
+    }
+
+    fn select_stall(&mut self, fault: &RequestFault) {
+        if let RequestAction::StallStream { delay, after_events } = fault.action
+            && self.stall.is_none()
+            && self.has_event_count(fault, after_events)
+            && self.select_stream(fault).is_some()
+        {
+            self.stall = Some(self.request_faults.wait_for_end(fault.id, delay).boxed());
+        }
+    }
+
+    /// The fraction of the next event after which a fault ends the stream.
+    fn select_truncation(&self, faults: &NodeFaults) -> Option<f64> {
+        let is_due = |fault: &&RequestFault| {
+            fault.action.truncates(TruncationTarget::Stream)
+                && matches!(fault.action, RequestAction::TruncateResponse { after_events, .. }
+                    if self.has_event_count(fault, after_events))
+        };
+        Some(
+            list_faults(faults)
+                .filter(is_due)
+                .find_map(|fault| self.select_stream(fault))?
+                .get_truncation_fraction(),
+        )
     }
 
     fn cut_chunk(&mut self, chunk: Bytes) {
@@ -148,6 +189,11 @@ impl FaultyStream {
             if self.select_break(&faults, true) {
                 break;
             }
+            if let Some(fraction) = self.select_truncation(&faults) {
+                event_start += 1 + ((event_end - event_start - 1) as f64 * fraction) as usize;
+                self.is_broken = true;
+                break;
+            }
             if let Some(seed) = self.select_split(&faults) {
                 for offset in choose_offsets(&chunk[event_start..event_end], seed, self.event_count) {
                     self.piece_lengths.push(event_start + offset - piece_start);
@@ -157,6 +203,11 @@ impl FaultyStream {
             self.states.values_mut().for_each(|state| state.event_count += 1);
             (event_start, self.event_count) = (event_end, self.event_count + 1);
             if self.select_break(&faults, false) {
+                break;
+            }
+            list_faults(&faults).for_each(|fault| self.select_stall(fault));
+            if self.stall.is_some() {
+                self.uncut = chunk.slice(event_end..);
                 break;
             }
         }
@@ -183,7 +234,8 @@ impl FaultyStream {
     fn select_split(&mut self, faults: &NodeFaults) -> Option<u64> {
         list_faults(faults).filter(|fault| fault.action == RequestAction::SplitEvent).find_map(|fault| {
             if self.states.get(&fault.id)?.event_count == 0 {
-                self.states.get_mut(&fault.id)?.split_seed = self.select_stream(fault);
+                self.states.get_mut(&fault.id)?.split_seed =
+                    self.select_stream(fault).map(|selection| selection.seed);
             }
             self.states[&fault.id].split_seed
         })

@@ -1,5 +1,8 @@
 //! What a fault can see of a request.
 
+use std::collections::BTreeSet;
+
+use axum::http::HeaderMap;
 use serde::Deserialize;
 use wildgate_payload::{MAX_KEY_BYTES, MAX_KIND_BYTES};
 use wildgate_types::Round;
@@ -22,6 +25,8 @@ pub(super) struct RequestSummary<'a> {
     /// `None` for a write.
     route: Option<&'static str>,
     pub idempotency_key: Option<&'a str>,
+    /// The header `Wildgate-Client`.
+    pub client: Option<String>,
     pub labels: Vec<Labels>,
 }
 
@@ -39,7 +44,7 @@ impl<'a> RequestSummary<'a> {
         }
         let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
         let labels = serde_json::from_slice::<WriteBody>(text).map_or(Vec::new(), |body| body.records);
-        Self { route: None, idempotency_key, labels }
+        Self { route: None, idempotency_key, client: None, labels }
     }
 
     /// Truncates the labels, which reports retain. A truncated one is still too long to equal a record's.
@@ -49,7 +54,13 @@ impl<'a> RequestSummary<'a> {
                 label.truncate(label.ceil_char_boundary(max_bytes + 1));
             }
         }
-        Self { route: Some(route), idempotency_key: None, labels: vec![filter] }
+        Self { route: Some(route), idempotency_key: None, client: None, labels: vec![filter] }
+    }
+
+    pub fn with_client(self, headers: &HeaderMap) -> Self {
+        let client =
+            headers.get("wildgate-client").map(|value| String::from_utf8_lossy(value.as_bytes()).into());
+        Self { client, ..self }
     }
 
     /// Identifies what `per_key` and `probability` count separately: a record's key, or a route with its filter.
@@ -58,13 +69,19 @@ impl<'a> RequestSummary<'a> {
         [self.route, labels.key.as_deref(), filter_kind].into_iter().fold(0, hash_text)
     }
 
-    pub fn list_draw_subjects(&self) -> Vec<u64> {
-        self.labels
-            .iter()
-            .filter(|labels| labels.draw.is_some())
-            .map(|labels| self.hash_subject(labels))
-            .collect()
+    pub fn list_subjects(&self) -> WriteSubjects {
+        let hash_subject = |labels| self.hash_subject(labels);
+        WriteSubjects {
+            records: self.labels.iter().map(hash_subject).collect(),
+            draws: self.labels.iter().filter(|labels| labels.draw.is_some()).map(hash_subject).collect(),
+        }
     }
+}
+
+#[derive(Default)]
+pub(super) struct WriteSubjects {
+    pub records: BTreeSet<u64>,
+    pub draws: BTreeSet<u64>,
 }
 
 #[cfg(test)]

@@ -5,18 +5,21 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use axum::Json;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, select};
 use tokio::sync::{SemaphorePermit, oneshot};
-use wildgate_api::Problem;
+use wildgate_api::{Problem, Receipt};
 use wildgate_findings::Observation;
-use wildgate_node::{FaultId, LossMode, RECEIPT_TIMEOUT, RequestAction};
-use wildgate_server::create_connection_reset;
+use wildgate_node::{FaultId, LossMode, RECEIPT_TIMEOUT, RequestAction, TruncationTarget};
+use wildgate_server::{create_connection_reset, truncate_response};
 
 use super::expiry::{DrawEvent, wait_for_draws};
-use super::selection::Selection;
-use super::summary::RequestSummary;
+use super::late_saves::WriteEvent;
+use super::selection::{Candidates, Selection};
+use super::summary::{RequestSummary, WriteSubjects};
 use super::{MAX_HELD_BYTES, RequestFaults};
 use crate::admission::{ParsedWrite, WriteAdmitter};
 use crate::app_observer::HoldFault;
@@ -34,8 +37,20 @@ pub(super) type Hold = Shared<BoxFuture<'static, ()>>;
 #[derive(Clone, Copy)]
 pub(crate) struct LossWindow {
     pub fault_id: FaultId,
-    pub mode: LossMode,
+    /// For the `detail` of a 504.
+    fault_type: &'static str,
+    mode: LossMode,
+    /// The part of the receipt that `truncate_response` sends.
+    truncation_fraction: Option<f64>,
     end_time: Instant,
+}
+
+impl LossWindow {
+    /// `None` for a reset connection.
+    pub fn get_status(&self) -> Option<StatusCode> {
+        let status = (self.mode != LossMode::Reset).then_some(StatusCode::GATEWAY_TIMEOUT);
+        self.truncation_fraction.map(|_| StatusCode::OK).or(status)
+    }
 }
 
 /// The faults that have selected one attempt.
@@ -44,17 +59,21 @@ struct Selections {
     /// Of this attempt, or of an earlier one with its key.
     release: Option<Hold>,
     retry_hold: Option<oneshot::Sender<()>>,
+    drop: Option<Selection>,
+    /// A `hold_write` or a `save_late`.
     hold: Option<Selection>,
     expiry: Option<Selection>,
     withholding: Option<Selection>,
     leak: Option<Selection>,
+    /// A `lose_response` or a `truncate_response`.
     loss: Option<Selection>,
+    delay: Option<Selection>,
 }
 
 impl Selections {
     fn is_empty(&self) -> bool {
         self.release.is_none()
-            && [&self.expiry, &self.withholding, &self.leak, &self.loss]
+            && [&self.expiry, &self.withholding, &self.leak, &self.loss, &self.delay, &self.drop]
                 .iter()
                 .all(|selection| selection.is_none())
     }
@@ -67,6 +86,10 @@ pub(crate) struct AttemptFaults {
     pub round_fault: Option<FaultId>,
     /// Of the deferrals that `hold` has added.
     pub held_fingerprints: Vec<u64>,
+    /// The answer that a `drop_request` or a `save_late` gives without waiting for the commit.
+    pub early_loss: Option<LossWindow>,
+    /// Of a `delay_receipt`.
+    pub receipt_delay: Option<(FaultId, Duration)>,
     key_hash: Option<ShortHash>,
     loss: Option<LossWindow>,
 }
@@ -77,68 +100,114 @@ impl RequestFaults {
         self: &Arc<Self>,
         admitter: &Arc<WriteAdmitter>,
         write: ParsedWrite,
+        headers: &HeaderMap,
         body: &[u8],
     ) -> Result<(Admission, Option<AttemptFaults>), Problem> {
-        if !self.has_action(|action| !action.is_about_reads()) {
+        if !self.has_action(RequestAction::is_about_writes) {
             return Ok((admitter.admit_write(write)?, None));
         }
         let key_hash = write.get_key_hash();
         let release = key_hash.and_then(|key_hash| self.holds.lock().get(&key_hash).cloned());
         let mut held_fingerprints = Vec::new();
-        let (selections, draw_subjects) = if release.is_some() || admitter.is_retry(key_hash)? {
-            (Selections { release, ..Selections::default() }, Vec::new())
+        let (mut selections, subjects) = if release.is_some() || admitter.is_retry(key_hash)? {
+            key_hash.inspect(|key_hash| _ = self.write_events.send(WriteEvent::Retry(*key_hash)));
+            (Selections { release, ..Selections::default() }, WriteSubjects::default())
         } else {
-            let request = RequestSummary::from_write(write.request.idempotency_key.as_deref(), body);
+            let request = RequestSummary::from_write(write.request.idempotency_key.as_deref(), body)
+                .with_client(headers);
             let selections = self.select_faults(&write, &request);
-            if selections.as_ref().map_or(true, |selections| selections.hold.is_some()) {
+            if selections
+                .as_ref()
+                .map_or(true, |selections| selections.hold.is_some() || selections.drop.is_some())
+            {
                 held_fingerprints = admitter.record_deferral(request.idempotency_key, &write.request.records);
             }
-            (selections?, request.list_draw_subjects())
+            (selections?, request.list_subjects())
         };
         let loss = selections.loss.as_ref().and_then(create_loss_window);
+        let early_loss = selections.drop.as_ref().or(selections.hold.as_ref()).and_then(create_loss_window);
+        let receipt_delay = selections.delay.as_ref().and_then(|selection| match selection.action {
+            RequestAction::DelayReceipt { delay } => Some((selection.fault_id, delay)),
+            _ => None,
+        });
         let hold = selections.hold.as_ref().and_then(|selection| match selection.action {
             RequestAction::HoldWrite { delay } => Some((selection.fault_id, delay)),
+            RequestAction::SaveLate { delay } => Some((selection.fault_id, Some(delay))),
             _ => None,
         });
         let round_fault = selections.withholding.as_ref().map(|selection| selection.fault_id);
         let admission = if selections.is_empty() {
-            self.admit_draws(admitter, write, &draw_subjects)?
+            self.admit_and_announce(admitter, write, subjects)?
+        } else if let Some(selection) = &mut selections.drop {
+            let detail = format!("fault {} (drop_request) dropped the attempt", selection.confirm_request());
+            Admission::Deferred(std::future::ready(Err(create_unknown_outcome(detail))).boxed().shared())
         } else {
             // A task of its own, because the write goes on after its client has left.
-            let task =
-                tokio::spawn(self.clone().save_write(admitter.clone(), write, selections, draw_subjects));
+            let task = tokio::spawn(self.clone().save_write(admitter.clone(), write, selections, subjects));
             let result = task.map(|result| result.expect("the runtime outlives its requests"));
             Admission::Deferred(result.boxed().shared())
         };
-        Ok((admission, Some(AttemptFaults { hold, round_fault, held_fingerprints, key_hash, loss })))
+        Ok((
+            admission,
+            Some(AttemptFaults {
+                hold,
+                round_fault,
+                held_fingerprints,
+                early_loss,
+                receipt_delay,
+                key_hash,
+                loss,
+            }),
+        ))
     }
 
     /// Fails if a fault refuses the attempt.
     fn select_faults(&self, write: &ParsedWrite, request: &RequestSummary) -> Result<Selections, Problem> {
-        use RequestAction::{ExpireRound, HoldWrite, LeakRound, LoseResponse, RefuseWrite, WithholdRound};
+        use RequestAction::{DropRequest, RefuseWrite};
         self.check_refusal_window(write)?;
         for candidates in self.selector.list_candidates(request) {
+            if let drop @ Some(_) = candidates.select_request(|action| action == DropRequest) {
+                return Ok(Selections { drop, ..Selections::default() });
+            }
             if let Some(selection) = candidates.select_request(|action| matches!(action, RefuseWrite { .. }))
             {
                 return Err(self.refuse_write(write, selection));
             }
-            let mut hold = candidates.select_request(|action| matches!(action, HoldWrite { .. }));
-            let expiry = candidates.select_request(|action| matches!(action, ExpireRound { .. }));
-            let waiting_key = write.get_key_hash().filter(|_| hold.is_some() || expiry.is_some());
-            let selections = Selections {
-                retry_hold: waiting_key.map(|key_hash| self.hold_retries(key_hash)),
-                release: hold.as_mut().and_then(|selection| self.start_hold(selection)),
-                hold,
-                expiry,
-                withholding: candidates.select_request(|action| matches!(action, WithholdRound { .. })),
-                leak: candidates.select_request(|action| action == LeakRound),
-                loss: candidates.select_request(|action| matches!(action, LoseResponse { .. })),
-            };
+            let selections = self.select_for_admission(write.get_key_hash(), candidates);
             if !selections.is_empty() {
                 return Ok(selections);
             }
         }
         Ok(Selections::default())
+    }
+
+    fn select_for_admission(&self, key_hash: Option<ShortHash>, candidates: Candidates) -> Selections {
+        use RequestAction::{
+            DelayReceipt, ExpireRound, HoldWrite, LeakRound, LoseResponse, SaveLate, WithholdRound,
+        };
+        let mut hold =
+            candidates.select_request(|action| matches!(action, HoldWrite { .. } | SaveLate { .. }));
+        let expiry = candidates.select_request(|action| matches!(action, ExpireRound { .. }));
+        let waiting_key = key_hash.filter(|_| hold.is_some() || expiry.is_some());
+        // The answer of a `save_late` leaves no receipt to lose or delay.
+        let has_receipt = !hold.as_ref().is_some_and(|selection| matches!(selection.action, SaveLate { .. }));
+        let select_receipt =
+            |is_relevant| has_receipt.then(|| candidates.select_request(is_relevant)).flatten();
+        Selections {
+            release: hold
+                .as_mut()
+                .and_then(|hold| self.start_hold(hold).or_else(|| self.start_late_save(key_hash, hold))),
+            retry_hold: waiting_key.map(|key_hash| self.hold_retries(key_hash)),
+            drop: None,
+            hold,
+            expiry,
+            withholding: candidates.select_request(|action| matches!(action, WithholdRound { .. })),
+            leak: candidates.select_request(|action| action == LeakRound),
+            loss: select_receipt(|action| {
+                matches!(action, LoseResponse { .. }) || action.truncates(TruncationTarget::Receipt)
+            }),
+            delay: select_receipt(|action| matches!(action, DelayReceipt { .. })),
+        }
     }
 
     fn start_hold(&self, selection: &mut Selection) -> Option<Hold> {
@@ -159,14 +228,16 @@ impl RequestFaults {
         sender
     }
 
-    fn admit_draws(
+    /// Tells the writes that wait for this one.
+    fn admit_and_announce(
         &self,
         admitter: &WriteAdmitter,
         write: ParsedWrite,
-        draw_subjects: &[u64],
+        subjects: WriteSubjects,
     ) -> Result<Admission, Problem> {
         let admission = admitter.admit_write(write)?;
-        draw_subjects.iter().for_each(|subject| _ = self.draw_events.send(DrawEvent::Admitted(*subject)));
+        subjects.draws.iter().for_each(|subject| _ = self.draw_events.send(DrawEvent::Admitted(*subject)));
+        let _ = self.write_events.send(WriteEvent::Admitted(subjects.records));
         Ok(admission)
     }
 
@@ -175,10 +246,19 @@ impl RequestFaults {
         admitter: Arc<WriteAdmitter>,
         mut write: ParsedWrite,
         selections: Selections,
-        draw_subjects: Vec<u64>,
+        subjects: WriteSubjects,
     ) -> Result<SavedWrite, Problem> {
-        let Selections { release, retry_hold, hold, mut expiry, mut withholding, mut leak, mut loss } =
-            selections;
+        let Selections {
+            release,
+            retry_hold,
+            hold,
+            mut expiry,
+            mut withholding,
+            mut leak,
+            mut loss,
+            mut delay,
+            ..
+        } = selections;
         let key_hash = write.get_key_hash();
         let admission = async {
             let byte_count = write.request.count_bytes();
@@ -197,10 +277,10 @@ impl RequestFaults {
             }
             drop(permit);
             // On demand the draw's commit would release its round, so that stays open until the operators withhold it.
-            let round_hold = withholding
-                .as_ref()
-                .map(|selection| admitter.client.hold_rounds(selection.rounds.iter().copied().collect()));
-            let admission = self.admit_draws(&admitter, write, &draw_subjects)?;
+            let rounds: Vec<_> =
+                withholding.iter().chain(&delay).flat_map(|selection| &selection.rounds).copied().collect();
+            let round_hold = (!rounds.is_empty()).then(|| admitter.client.hold_rounds(rounds));
+            let admission = self.admit_and_announce(&admitter, write, subjects)?;
             if let Some(selection) = &mut loss {
                 self.open_loss_window(key_hash, selection);
             }
@@ -211,13 +291,13 @@ impl RequestFaults {
             self.holds.lock().remove(&key_hash);
         }
         let (admission, round_hold) = admission?;
-        if let Some(selection) = &withholding {
+        for selection in withholding.iter().chain(&delay) {
             self.operators.send_selection(selection, None).await;
         }
         drop(round_hold);
         let fault_id = withholding.as_mut().map(Selection::confirm_request);
         let saved = admission.wait_for_commit().await?;
-        if let Some(selection) = &mut leak {
+        for selection in leak.iter_mut().chain(&mut delay) {
             self.operators.send_selection(selection, Some(saved.receipt.height)).await;
             selection.confirm_request();
         }
@@ -226,7 +306,7 @@ impl RequestFaults {
                 .app_observer
                 .record_observation(Observation::RoundWithheld { receipt: saved.receipt, fault_id });
         }
-        for selection in [hold, expiry, withholding, leak, loss].into_iter().flatten() {
+        for selection in [hold, expiry, withholding, leak, loss, delay].into_iter().flatten() {
             selection.record_receipt(&saved.receipt);
         }
         Ok(saved)
@@ -234,8 +314,27 @@ impl RequestFaults {
 }
 
 fn create_loss_window(selection: &Selection) -> Option<LossWindow> {
-    let RequestAction::LoseResponse { mode, retry_window } = selection.action else { return None };
-    Some(LossWindow { fault_id: selection.fault_id, mode, end_time: Instant::now() + retry_window })
+    let (fault_id, now) = (selection.fault_id, Instant::now());
+    let loss = LossWindow {
+        fault_id,
+        fault_type: "lose_response",
+        mode: LossMode::Reset,
+        truncation_fraction: None,
+        end_time: now,
+    };
+    match selection.action {
+        RequestAction::LoseResponse { mode, retry_window } => {
+            Some(LossWindow { mode, end_time: now + retry_window, ..loss })
+        }
+        RequestAction::TruncateResponse { .. } => {
+            Some(LossWindow { truncation_fraction: Some(selection.get_truncation_fraction()), ..loss })
+        }
+        RequestAction::SaveLate { .. } => {
+            Some(LossWindow { fault_type: "save_late", mode: LossMode::GatewayTimeout, ..loss })
+        }
+        RequestAction::DropRequest => Some(loss),
+        _ => None,
+    }
 }
 
 impl RequestFaults {
@@ -263,7 +362,20 @@ impl RequestFaults {
         })
     }
 
-    pub async fn withhold_receipt(&self, loss: LossWindow, start_time: Instant) -> Response {
+    /// Completes after the `delay` of a `delay_receipt`, or when that fault ends.
+    pub async fn delay_receipt(&self, fault_id: FaultId, delay: Duration) {
+        self.wait_for_end(fault_id, Some(delay)).await
+    }
+
+    pub async fn withhold_receipt(
+        &self,
+        loss: LossWindow,
+        start_time: Instant,
+        receipt: Option<Receipt>,
+    ) -> Response {
+        if let Some(fraction) = loss.truncation_fraction {
+            return truncate_response(Json(receipt).into_response(), loss.fault_id, fraction);
+        }
         match loss.mode {
             LossMode::Reset => return create_connection_reset(),
             LossMode::Hang => {
@@ -272,7 +384,7 @@ impl RequestFaults {
             }
             LossMode::GatewayTimeout => {}
         }
-        create_unknown_outcome(format!("fault {} (lose_response) lost the answer", loss.fault_id))
+        create_unknown_outcome(format!("fault {} ({}) lost the answer", loss.fault_id, loss.fault_type))
             .into_response()
     }
 }

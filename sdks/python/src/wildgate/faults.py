@@ -24,6 +24,11 @@ FaultType = Literal[
     "refuse_read",
     "shorten_page",
     "split_event",
+    "drop_request",
+    "save_late",
+    "delay_receipt",
+    "truncate_response",
+    "stall_stream",
 ]
 
 Behavior = Literal[
@@ -74,13 +79,15 @@ class FaultOptions(TypedDict, total=False):
     colluding: bool
     kind: str
     key: str
+    client: str
+    skip: int
     count: int
     probability: float
     has_draw: bool
     per_key: bool
     once_per_kind: bool
     optional: bool
-    mode: Literal["reset", "504", "hang", "refuse", "late"]
+    mode: Literal["reset", "504", "hang", "refuse", "late", "any", "receipt", "page", "stream"]
     retry_window: str
     status: Literal[429, 503]
     retry_after: str

@@ -73,6 +73,17 @@ fn unconfirmed_selection_uses_neither_the_count_nor_its_kind() {
 }
 
 #[test]
+fn skip_counts_requests_for_each_key_and_kind() {
+    let filter = RequestFilter { per_key: true, once_per_kind: true, skip: 1, ..Default::default() };
+    let selector = create_selector(0, HOLD, filter);
+    assert_eq!(
+        ["1:a 1:a", "2:a", "1:b", "1:a", "1:a", "3:a 1:b", "3:a"]
+            .map(|records| confirm_write(&selector, records)),
+        [false, false, false, true, false, true, true]
+    );
+}
+
+#[test]
 fn each_key_has_its_own_count_and_kinds() {
     let limit = Some(RequestLimit::Count(2));
     let selector = create_selector(
