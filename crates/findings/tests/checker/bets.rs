@@ -1,0 +1,381 @@
+//! `bet_after_draw`.
+
+use serde_json::json;
+use wildgate_findings::FindingName::*;
+use wildgate_trace::*;
+
+use crate::draws::save_first_draw;
+use crate::trace::*;
+
+fn list_late_bet(level: Option<Level>) -> Summary {
+    Vec::from_iter(level.map(|level| (level, BetAfterDraw, vec![0, 1])))
+}
+
+fn save_changed_bet(trace: &mut Trace, change: impl FnOnce(&mut Request)) {
+    let sent = trace.send_write(Some("bet"), &create_bets(&[1]));
+    trace.change_request(change);
+    trace.complete_write(sent);
+}
+
+#[test]
+fn bet_is_late_only_if_it_was_first_sent_while_the_draw_was_pending() {
+    let mut trace = Trace::new();
+    let in_flight = trace.send_write(None, &create_bets(&[1]));
+    trace.refuse_records(Some("refused"), &create_bets(&[2]));
+    trace.save_record(create_draw("a", 2));
+    trace.complete_write(in_flight);
+    trace.save_records(Some("refused"), &create_bets(&[2]));
+    trace.node = OTHER_GATEWAY;
+    trace.save_records(Some("late"), &[create_bet("u", 3), create_bet("t", 3), create_bet("t", 4)]);
+    trace.commit_round(2);
+    trace.node = GATEWAY;
+    trace.save_record(create_bet("t", 5));
+    assert_eq!(trace.exit_app(), [(Proven, BetAfterDraw, vec![0, 4, 5])]);
+    assert_eq!(trace.finish_app(), [(Proven, BetAfterDraw, vec![0, 4, 5])]);
+}
+
+#[test]
+fn bet_is_late_although_the_draws_receipt_is_recorded_after_it() {
+    let mut trace = Trace::new();
+    let sent = trace.send_write(Some("draw"), &[create_draw("a", 2)]);
+    let receipt = trace.commit_write(sent);
+    trace.advance_time(100);
+    trace.start_gap(GATEWAY, GapCause::Crash);
+    trace.node = OTHER_GATEWAY;
+    trace.save_record(create_bet("t", 1));
+    trace.commit_round(2);
+    trace.save_record(create_bet("t", 2));
+    trace.advance_time(20_000);
+    trace.answer_retry("draw", &[create_draw("a", 2)], receipt);
+    trace.change_request(|request| request.target = "/v1/records?allow_late=true".into());
+    assert_eq!(trace.finish_app(), list_late_bet(Some(Proven)));
+}
+
+#[test]
+fn crash_of_its_gateway_hides_no_late_bet() {
+    let mut trace = save_first_draw();
+    trace.advance_time(100);
+    let sent = trace.send_write(Some("bet"), &create_bets(&[1]));
+    let receipt = trace.commit_write(sent);
+    trace.start_gap(GATEWAY, GapCause::Crash);
+    trace.node = OTHER_GATEWAY;
+    trace.commit_round(2);
+    trace.advance_time(5_000);
+    trace.report_batch(sent, receipt);
+    trace.answer_retry("bet", &create_bets(&[1]), receipt);
+    assert_eq!(trace.finish_app(), list_late_bet(Some(Proven)));
+}
+
+#[test]
+fn held_bet_is_judged_as_of_its_arrival_although_its_gateway_catches_up() {
+    for (is_late, expected) in [(true, Some(Proven)), (false, None)] {
+        let mut trace = save_first_draw();
+        trace.advance_time(100);
+        trace.start_gap(GATEWAY, GapCause::Crash);
+        trace.node = OTHER_GATEWAY;
+        if !is_late {
+            trace.commit_round(2);
+        }
+        trace.node = GATEWAY;
+        let sent = trace.send_write(Some("bet"), &create_bets(&[1]));
+        for _ in 0..30 {
+            trace.advance_time(10_000);
+            trace.commit_round(2);
+        }
+        trace.complete_write(sent);
+        assert_eq!(trace.finish_app(), list_late_bet(expected));
+    }
+}
+
+#[test]
+fn arrival_that_straddles_the_draw_is_suspected_unless_a_header_dates_it() {
+    for (max_age_ms, min_age_ms, call_age_ms, seen_height, expected) in [
+        (4, 0, None, None, Some(Proven)),
+        (10, 0, None, None, Some(Suspected)),
+        (u32::MAX.into(), 0, None, None, Some(Suspected)),
+        (10, 6, None, None, None),
+        (10, 0, Some(0), Some(1), Some(Proven)),
+        (10, 0, Some(0), Some(0), Some(Suspected)),
+        (0, 0, Some(6), Some(0), None),
+    ] {
+        let mut trace = save_first_draw();
+        trace.advance_time(5);
+        save_changed_bet(&mut trace, |request| {
+            (request.max_age_us, request.min_age_us) = (max_age_ms * 1_000_u64, min_age_ms * 1_000_u64);
+            request
+                .write
+                .iter_mut()
+                .for_each(|write| (write.call_age_ms, write.seen_height) = (call_age_ms, seen_height));
+        });
+        assert_eq!(
+            trace.finish_app(),
+            list_late_bet(expected),
+            "{max_age_ms} {min_age_ms} {call_age_ms:?} {seen_height:?}"
+        );
+    }
+}
+
+#[test]
+fn delayed_receipt_separates_a_timely_bet_from_one_that_follows_the_receipt() {
+    for (delay_ms, expected) in [(10, None), (101, Some(Proven))] {
+        let mut trace = Trace::new();
+        let sent = trace.send_write(None, &[create_draw("a", 2)]);
+        let receipt = trace.commit_write(sent);
+        trace.add_entry(GATEWAY, Event::Saved { request: sent.1, receipt, receipt_delay_ms: 100 });
+        trace.advance_time(delay_ms);
+        save_changed_bet(&mut trace, |request| request.max_age_us = 20_000);
+        trace.answer_request(sent, Some(receipt));
+        assert_eq!(trace.finish_app(), list_late_bet(expected));
+    }
+}
+
+#[test]
+fn bet_that_waits_in_a_paused_gateway_until_the_draw_is_ready_is_suspected_without_its_arrival() {
+    for (min_age_ms, max_age_ms, expected) in [
+        (0, 200_000, Some(Suspected)),
+        (198_500, 198_510, Some(Proven)),
+        (199_500, 199_510, None),
+        (0, 20, None),
+    ] {
+        let mut trace = Trace::new();
+        trace.start_gap(OTHER_GATEWAY, GapCause::Pause);
+        trace.advance_time(1_000);
+        trace.save_record(create_draw("a", 2));
+        trace.advance_time(3_000);
+        trace.commit_round(2);
+        trace.advance_time(196_000);
+        trace.add_entry(OTHER_GATEWAY, Event::GapEnd { cause: GapCause::Pause });
+        trace.node = OTHER_GATEWAY;
+        save_changed_bet(&mut trace, |request| {
+            (request.min_age_us, request.max_age_us) = (min_age_ms * 1_000, max_age_ms * 1_000)
+        });
+        assert_eq!(trace.finish_app(), list_late_bet(expected), "min_age_ms={min_age_ms}");
+    }
+}
+
+#[test]
+fn bet_that_follows_the_outcome_at_once_is_timely() {
+    let mut trace = save_first_draw();
+    trace.advance_time(3_000);
+    trace.read_outcome(0);
+    save_changed_bet(&mut trace, |request| request.max_age_us = 20_000);
+    assert_eq!(trace.finish_app(), []);
+}
+
+#[test]
+fn error_of_another_machines_clock_widens_the_arrival() {
+    for (delay_ms, level) in [(20, Suspected), (40, Proven)] {
+        let mut trace = save_first_draw();
+        (trace.node, trace.clock_error_us) = (OTHER_GATEWAY, 30_000);
+        trace.advance_time(delay_ms);
+        trace.save_record(create_bet("t", 1));
+        assert_eq!(trace.finish_app(), list_late_bet(Some(level)));
+    }
+}
+
+#[test]
+fn gap_before_the_draw_may_hide_a_timely_attempt() {
+    for cause in [GapCause::Crash, GapCause::UnreadBytes, GapCause::LostEntries] {
+        for (is_gap_first, pause_ms, level) in
+            [(true, 0, Suspected), (true, 31_000, Proven), (false, 0, Proven)]
+        {
+            let mut trace = Trace::new();
+            if is_gap_first {
+                trace.add_gap(OTHER_GATEWAY, cause, 100);
+            }
+            trace.advance_time(pause_ms);
+            trace.save_record(create_draw("a", 2));
+            trace.advance_time(100);
+            if !is_gap_first {
+                trace.add_gap(OTHER_GATEWAY, cause, 100);
+            }
+            trace.save_record(create_bet("t", 1));
+            assert_eq!(trace.finish_app(), list_late_bet(Some(level)), "{cause:?} {is_gap_first} {pause_ms}");
+        }
+    }
+}
+
+#[test]
+fn retry_of_a_pipelined_bet_is_not_proven_late_after_a_crash() {
+    for (key, is_read, expected) in
+        [(Some("bet"), true, None), (None, true, Some(Suspected)), (Some("bet"), false, Some(Suspected))]
+    {
+        let mut trace = Trace::new();
+        if is_read {
+            trace.send_write(key, &create_bets(&[1]));
+            trace.change_request(|request| request.write.as_mut().unwrap().is_waiting = true);
+        } else {
+            trace.start_gap(GATEWAY, GapCause::UnreadBytes);
+        }
+        trace.save_record(create_draw("a", 2));
+        trace.advance_time(500);
+        trace.add_gap(GATEWAY, GapCause::Crash, 500);
+        trace.save_records(key, &create_bets(&[1]));
+        assert_eq!(trace.finish_app(), list_late_bet(expected), "{key:?} {is_read}");
+    }
+}
+
+#[test]
+fn retries_on_another_gateway_are_not_late_whatever_their_data_and_number() {
+    for (write_count, bet_count, data_offset) in [(1, 6, 100), (50, 1_000, 0)] {
+        let mut trace = Trace::new();
+        let create_write = |index: u32, offset| {
+            create_bets(&Vec::from_iter((0..bet_count).map(|bet| index * bet_count + bet + offset)))
+        };
+        (0..write_count)
+            .for_each(|index| trace.refuse_records(Some(&index.to_string()), &create_write(index, 0)));
+        trace.save_record(create_draw("a", 2));
+        trace.node = OTHER_GATEWAY;
+        (0..write_count).for_each(|index| {
+            _ = trace.save_records(Some(&index.to_string()), &create_write(index, data_offset))
+        });
+        assert_eq!(trace.exit_app(), []);
+    }
+}
+
+#[test]
+fn timely_bet_with_a_new_key_is_only_suspected_after_any_number_of_refusals() {
+    let mut trace = Trace::new();
+    trace.refuse_records(Some("first"), &create_bets(&[0]));
+    (1..=70).for_each(|index| {
+        trace.refuse_records(None, &create_bets(&Vec::from_iter(index * 1_000..(index + 1) * 1_000)))
+    });
+    trace.save_record(create_draw("a", 2));
+    trace.save_records(Some("new key"), &create_bets(&[0]));
+    assert_eq!(trace.exit_app(), list_late_bet(Some(Suspected)));
+}
+
+#[test]
+fn refusal_that_outlasts_the_draw_hides_no_late_bet() {
+    for (key, operation, expected) in [
+        ("bet", None, Some(Proven)),
+        ("new key", None, Some(Suspected)),
+        ("new key", Some("stake"), Some(Proven)),
+        ("new key", Some("next stake"), None),
+    ] {
+        let mut trace = save_first_draw();
+        trace.operation = operation.and(Some("stake"));
+        trace.refuse_records(Some("bet"), &create_bets(&[1]));
+        trace.advance_time(500);
+        trace.commit_round(2);
+        trace.advance_time(500);
+        (trace.node, trace.operation) = (OTHER_GATEWAY, operation);
+        trace.save_records(Some(key), &create_bets(&[1]));
+        assert_eq!(trace.finish_app(), list_late_bet(expected), "{key} {operation:?}");
+    }
+}
+
+#[test]
+fn refusal_explains_no_bet_once_its_write_is_saved_on_any_gateway() {
+    for (key, level) in [(Some("refused"), Proven), (None, Suspected)] {
+        let mut trace = Trace::new();
+        trace.refuse_records(key, &create_bets(&[1]));
+        trace.node = OTHER_GATEWAY;
+        trace.save_records(key, &create_bets(&[1]));
+        trace.save_record(create_draw("a", 2));
+        trace.save_records(key, &create_bets(&[1]));
+        assert_eq!(trace.exit_app(), [(level, BetAfterDraw, vec![1, 2])], "{key:?}");
+    }
+}
+
+#[test]
+fn unparsed_refusal_may_be_the_first_attempt_of_a_bet() {
+    for (key, expected) in [(Some("bet"), None), (None, Some(Suspected))] {
+        let mut trace = Trace::new();
+        trace.refuse_records(key, &[]);
+        trace.save_record(create_draw("a", 2));
+        trace.save_records(key, &create_bets(&[1]));
+        assert_eq!(trace.exit_app(), list_late_bet(expected));
+    }
+}
+
+#[test]
+fn bet_among_thousands_of_draws_is_judged_exactly() {
+    for is_late in [false, true] {
+        let (mut trace, mut sent) = (Trace::new(), None);
+        trace.has_periodic_rounds = false;
+        for round in 1..=2_000 {
+            let mut send_bet = |trace: &mut Trace, is_due| {
+                if round == 1_000 && is_due {
+                    sent = Some(trace.send_write(None, &create_bets(&[1])));
+                }
+                trace.advance_time(1);
+            };
+            send_bet(&mut trace, !is_late);
+            trace.save_record(create_draw(&round.to_string(), round));
+            send_bet(&mut trace, is_late);
+            trace.commit_round(round);
+        }
+        trace.complete_write(sent.unwrap());
+        assert_eq!(
+            trace.exit_app(),
+            Vec::from_iter(is_late.then(|| (Proven, BetAfterDraw, vec![999, 2_000])))
+        );
+    }
+}
+
+#[test]
+fn ticket_of_a_scheduled_lottery_is_late_only_once_its_round_is_due() {
+    for (round, is_refused) in [(5, false), (1_000, false), (4, true)] {
+        let mut trace = Trace::new();
+        if is_refused {
+            trace.refuse_records(Some("draw"), &[create_draw("weekly", round)]);
+            trace.advance_time(3_000);
+        }
+        trace.save_records(Some("draw"), &[create_draw("weekly", round)]);
+        save_changed_bet(&mut trace, |request| request.write.as_mut().unwrap().seen_height = Some(1));
+        trace.now_us = START_US + (round - 1) * 3_000_000 - 10_000;
+        trace.save_record(create_bet("t", 2));
+        assert_eq!(trace.exit_app(), []);
+        trace.advance_time(20);
+        trace.save_record(create_bet("t", 3));
+        assert_eq!(trace.exit_app(), [(Proven, BetAfterDraw, vec![0, 3])]);
+    }
+}
+
+#[test]
+fn draw_on_a_round_that_is_ready_closes_no_bets() {
+    let mut trace = Trace::new();
+    let sent = trace.send_write(None, &[create_draw("a", 1)]);
+    trace.change_request(|request| {
+        request.write.as_mut().unwrap().records[0].draw.as_mut().unwrap().timing.is_ready = true
+    });
+    trace.complete_write(sent);
+    trace.save_record(create_bet("t", 1));
+    assert_eq!(trace.finish_app(), []);
+}
+
+#[test]
+fn fault_provokes_a_late_bet_only_if_it_kept_the_draw_pending() {
+    for (pause_ms, is_withheld, expected) in
+        [(10_000, true, Some("selecting")), (10_000, false, Some("stall")), (0, true, None)]
+    {
+        let mut trace = Trace::new();
+        trace.start_fault("stall", FaultEffect::DelaysRounds);
+        let sent = trace.send_write(None, &[create_draw("a", 2)]);
+        let (receipt, fault) = (Some(trace.commit_write(sent)), is_withheld.then_some(FAULT_ID));
+        trace.end_request(sent, Response { status: Some(200), receipt, fault, ..Response::default() });
+        trace.advance_time(pause_ms);
+        trace.save_record(create_bet("t", 1));
+        assert_eq!(trace.list_faults(), [expected.map(Into::into)]);
+    }
+}
+
+#[test]
+fn bet_on_another_hand_of_one_key_is_only_suspected_without_a_scope() {
+    for (scope, expected) in [(json!(null), Some(Suspected)), (json!("/hand"), None)] {
+        let mut trace = Trace::with_settings(json!({"scope": scope}));
+        trace.save_record(change_field(create_draw("a", 2), "/data", json!({"hand": 1})));
+        trace.save_record(create_bet("t", json!({"hand": 2})));
+        assert_eq!(trace.exit_app(), list_late_bet(expected));
+    }
+}
+
+#[test]
+fn scope_is_found_beside_a_key_that_serde_json_reserves() {
+    let mut trace = Trace::with_settings(json!({"scope": "/a~1b/1"}));
+    let create_data = |hand| json!({"$serde_json::private::RawValue": 1, "a/b": [0, hand]});
+    trace.save_record(change_field(create_draw("a", 2), "/data", create_data("first")));
+    trace.save_records(None, &["other", "first"].map(|hand| create_bet("t", create_data(hand))));
+    assert_eq!(trace.exit_app(), [(Proven, BetAfterDraw, vec![0, 2])]);
+}

@@ -1,0 +1,10 @@
+//! The rules on traces. Each list is also computed from another split of its trace, and from its JSON lines.
+
+mod bets;
+mod draws;
+mod model;
+mod reads;
+mod storms;
+mod streams;
+mod trace;
+mod writes;
