@@ -27,6 +27,8 @@ pub(super) struct Write {
     /// The first attempt that ended without a confirmation, or waited in a pipeline, and whose records are known.
     pub deferred_attempt: Option<Arc<Exchange>>,
     pub receipt: Option<Receipt>,
+    /// `receipt` is that of a write which had ended before this one's first entry.
+    pub is_replay: bool,
     pub is_confirmed: bool,
     /// Whether it has had more than one attempt.
     pub is_retried: bool,
@@ -92,6 +94,7 @@ impl AttemptTable {
                     first,
                     deferred_attempt: None,
                     receipt: None,
+                    is_replay: false,
                     is_confirmed: false,
                     is_retried: age_us > 0,
                     start_height: self.height,
@@ -185,14 +188,16 @@ impl AttemptTable {
     /// Returns whether the trace has no earlier receipt for the write's records.
     pub fn add_receipt(&mut self, exchange: &Exchange, receipt: Receipt) -> bool {
         self.advance_height(receipt.height);
+        let write = self.writes.get_mut(&exchange.write_id).filter(|write| write.receipt.is_none());
+        let Some(write) = write else { return false };
+        write.receipt = Some(receipt);
+        write.is_replay = self.known_positions.contains(&receipt.first_position)
+            || (receipt.is_replay && receipt.height <= write.start_height);
         let end_position = receipt.first_position.saturating_add(exchange.list_records().len() as u64);
         if receipt.first_position < end_position {
             self.known_positions.insert(receipt.first_position..end_position);
         }
-        self.writes.get_mut(&exchange.write_id).is_some_and(|write| {
-            write.receipt.replace(receipt).is_none()
-                && (!receipt.is_replay || receipt.height > write.start_height)
-        })
+        !write.is_replay
     }
 
     /// The interrupted attempts that a batch has, each with its first position.

@@ -198,10 +198,10 @@ impl DrawTable {
             };
         };
         self.locate_draws(exchange);
-        if let Some(fault) = end.response.fault {
+        if let Some(fault) = end.response.round_fault {
             let draws = self.draws.range_mut(receipt.first_position..).map(|(_, draw)| draw);
             for draw in draws.take_while(|draw| draw.record.exchange.write_id == exchange.write_id) {
-                draw.fault = Some(fault).filter(|_| !end.is_outcome_unknown()).or(draw.fault);
+                draw.fault = Some(fault);
             }
         }
     }

@@ -39,6 +39,8 @@ struct SavedRecord {
     arrival: Bounds,
     /// Its write has a `Wildgate-Operation`.
     has_operation: bool,
+    /// It follows an equal record whose write had its receipt, which a retry does not.
+    is_recurring: bool,
 }
 
 struct LostWrite {
@@ -54,7 +56,7 @@ struct LostWrite {
     copy_request: Option<Arc<Exchange>>,
     /// `copy_request` has this write's `Wildgate-Operation`.
     is_operation_repeated: bool,
-    /// The app has saved one of the records before the write, or more often than one retry would.
+    /// The app saves one of the records at other times too, as it does a heartbeat.
     is_recurring: bool,
     /// The first page, draw or proof that may be the writer's, and then any such read or stream.
     lookup: Option<(u64, Arc<Exchange>)>,
@@ -98,7 +100,7 @@ impl LostWrites {
     pub fn end_attempt(&mut self, exchange: &Arc<Exchange>, end: &End, write: &Write, context: &Context) {
         let id = exchange.write_id;
         if end.is_outcome_unknown() && !write.is_confirmed && !self.writes.contains_key(&id) {
-            self.add_loss(exchange, end, write, context);
+            self.add_loss(exchange, end, context);
         }
         let Some(lost) = self.writes.get_mut(&id) else { return };
         lost.open_count = write.open_count.saturating_sub(1);
@@ -112,12 +114,12 @@ impl LostWrites {
         lost.is_resolved |= end.is_confirmation();
         if is_never_saved || (end.is_confirmation() && !lost.is_operation_repeated) {
             self.remove_write(id);
-        } else if let Some(receipt) = write.receipt {
-            self.locate_write(exchange, receipt);
+        } else {
+            self.locate_write(id, write);
         }
     }
 
-    fn add_loss(&mut self, exchange: &Arc<Exchange>, end: &End, write: &Write, context: &Context) {
+    fn add_loss(&mut self, exchange: &Arc<Exchange>, end: &End, context: &Context) {
         let mut indexes = HashMap::<_, Vec<_>>::default();
         for (index, record) in exchange.list_records().iter().enumerate() {
             if !context.settings.is_ignored_kind(&record.kind) {
@@ -141,7 +143,7 @@ impl LostWrites {
             is_operation_repeated: false,
             is_recurring: false,
             lookup: None,
-            is_read: write.first.arrival.latest_us < self.read_start_us,
+            is_read: false,
             is_resolved: false,
             may_have_receipt: false,
             open_count: 0,
@@ -150,12 +152,19 @@ impl LostWrites {
         };
         for hash in Vec::from_iter(lost.indexes.keys().copied()) {
             self.ids_by_hash.entry(hash).or_default().insert(exchange.write_id);
-            let records = self.saved_records.iter().rev().filter_map(|records| records.get(&hash));
-            records.for_each(|record| _ = lost.add_equal_record(hash, *record));
+            for record in self.saved_records.iter().rev().filter_map(|records| records.get(&hash)) {
+                let is_earlier = !lost.add_equal_record(hash, *record) && lost.may_be_copy(record);
+                lost.is_recurring |= is_earlier && self.is_recurring(record);
+            }
         }
         self.ids_by_operation
             .extend(exchange.request.operation.clone().map(|operation| (operation, exchange.write_id)));
         self.writes.insert(exchange.write_id, lost);
+    }
+
+    /// Whether a further equal record would be more than the retry of `record`.
+    fn is_recurring(&self, record: &SavedRecord) -> bool {
+        record.is_recurring || !self.writes.contains_key(&record.write_id)
     }
 
     fn remove_write(&mut self, id: u64) {
@@ -168,11 +177,15 @@ impl LostWrites {
         }
     }
 
-    pub fn locate_write(&mut self, exchange: &Exchange, receipt: Receipt) {
-        let lost = self.writes.get_mut(&exchange.write_id);
-        let Some(lost) = lost.filter(|lost| lost.receipt.is_none()) else { return };
+    pub fn locate_write(&mut self, id: u64, write: &Write) {
+        let lost = self.writes.get_mut(&id).filter(|lost| lost.receipt.is_none());
+        let (Some(lost), Some(receipt)) = (lost, write.receipt) else { return };
+        // An attempt that a paused gateway reads after a retry elsewhere got the receipt.
+        if write.is_replay {
+            return self.remove_write(id);
+        }
         lost.receipt = Some(receipt);
-        self.ids_by_position.insert(receipt.first_position, exchange.write_id);
+        self.ids_by_position.insert(receipt.first_position, id);
         let start_us = lost.attempts[0].arrival.earliest_us;
         lost.is_read |= lost.attempts[0].time_us < self.read_start_us;
         let start_index = self.reads.partition_point(|read| read.time.latest_us < start_us);
@@ -195,6 +208,7 @@ impl LostWrites {
             write_id: exchange.write_id,
             arrival: saved.write.first.arrival,
             has_operation: operation.is_some(),
+            is_recurring: false,
         };
         let id = operation.and_then(|operation| self.ids_by_operation.get(operation));
         if let Some(lost) = id.filter(|id| **id != exchange.write_id).and_then(|id| self.writes.get_mut(id))
@@ -205,17 +219,24 @@ impl LostWrites {
             (lost.copy_request, lost.is_operation_repeated) = (Some(exchange.clone()), true);
         }
         for (_, position, record) in saved.list_records() {
-            // A write that no further record can change leaves the index, so frequent equal records do not visit it.
-            self.ids_by_hash.get_mut(&record.hash).into_iter().for_each(|ids| {
-                ids.retain(|id| {
-                    let Some(lost) = self.writes.get_mut(id) else { return false };
-                    if lost.add_equal_record(record.hash, create_record(position)) {
-                        lost.copy_request.get_or_insert_with(|| exchange.clone());
-                    }
-                    !lost.is_recurring || lost.copies.len() < lost.count_records()
-                })
+            let previous = self.saved_records.iter().find_map(|records| records.get(&record.hash)).copied();
+            let is_recurring = previous.is_some_and(|previous| {
+                previous.write_id != exchange.write_id && self.is_recurring(&previous)
             });
-            let previous = self.saved_records[0].insert(record.hash, create_record(position));
+            let saved_record = SavedRecord { is_recurring, ..create_record(position) };
+            if let Some(ids) = self.ids_by_hash.get_mut(&record.hash) {
+                // A write that no further record can change leaves the index, so frequent equal records do not visit it.
+                ids.retain(|id| {
+                    let lost = self.writes.get_mut(id).filter(|lost| !lost.is_expired(saved_record.arrival));
+                    lost.is_some_and(|lost| {
+                        if lost.add_equal_record(record.hash, saved_record) {
+                            lost.copy_request.get_or_insert_with(|| exchange.clone());
+                        }
+                        !lost.is_recurring || lost.copies.len() < lost.count_records()
+                    })
+                });
+            }
+            self.saved_records[0].insert(record.hash, saved_record);
             // The write's own record must not hide an earlier one.
             self.saved_records[1].extend(previous.map(|previous| (record.hash, previous)));
         }
@@ -228,12 +249,13 @@ impl LostWrites {
         }
     }
 
-    /// No write that is still expected to be saved was first sent before `unsaved_us`.
-    pub fn expire_history(&mut self, now_us: u64, unsaved_us: u64, attempts: &AttemptTable) {
+    pub fn expire_history(&mut self, now_us: u64, attempts: &AttemptTable) {
+        let unlocated = self.writes.values().filter(|lost| lost.receipt.is_none());
         // An attempt stays open for up to 30 s after its write is saved.
-        self.read_start_us = unsaved_us
-            .min(now_us.saturating_sub(30 * SECOND_US))
-            .max(now_us.saturating_sub(2 * RETRY_PERIOD_US));
+        let start_us = unlocated
+            .map(|lost| lost.attempts[0].time_us)
+            .fold(now_us.saturating_sub(35 * SECOND_US), u64::min);
+        self.read_start_us = self.read_start_us.max(start_us).max(now_us.saturating_sub(2 * RETRY_PERIOD_US));
         self.reads.drain(..self.reads.partition_point(|read| read.time.latest_us < self.read_start_us));
         let unsaved = self
             .writes
@@ -270,21 +292,25 @@ impl LostWrite {
             .filter(|(_, record)| self.indexes.contains_key(&record.hash))
     }
 
+    fn is_expired(&self, arrival: Bounds) -> bool {
+        self.open_count == 0 && arrival.earliest_us > self.last_attempt.1.saturating_add(RETRY_PERIOD_US)
+    }
+
+    /// `add_saved_records` handles a write with the same operation.
+    fn may_be_copy(&self, record: &SavedRecord) -> bool {
+        let attempt = &self.attempts[0];
+        record.write_id != attempt.write_id && !(record.has_operation && attempt.request.operation.is_some())
+    }
+
     /// Returns whether `record` is a copy.
     fn add_equal_record(&mut self, hash: Fingerprint, record: SavedRecord) -> bool {
-        let attempt = &self.attempts[0];
-        if record.write_id == attempt.write_id
-            || (record.has_operation && attempt.request.operation.is_some())
-            || record.arrival.earliest_us > self.last_attempt.1.saturating_add(RETRY_PERIOD_US)
-        {
+        if !self.may_be_copy(&record) {
             return false;
         }
+        self.is_recurring |= record.is_recurring;
         let is_later = record.arrival.latest_us >= self.loss_time.earliest_us;
         let index = self.indexes[&hash].iter().find(|index| is_later && !self.copies.contains_key(index));
-        match index.copied() {
-            Some(index) => _ = self.copies.insert(index, record),
-            None => self.is_recurring = true,
-        }
+        self.copies.extend(index.map(|index| (*index, record)));
         index.is_some()
     }
 
@@ -417,8 +443,15 @@ impl LostWrite {
                 return;
             }
         }
-        let read_fact = self.is_read.then_some("whether the writer sent the read that served its records");
-        add_finding(report, FindingName::AbandonedWrite, open_fact.or(read_fact).or(retry_fact));
+        let read_fact = self.is_read.then_some("whether the writer sent a read that served its records");
+        let recurrence_fact = self
+            .is_recurring
+            .then_some("whether the app needs this write, whose records it saves repeatedly");
+        add_finding(
+            report,
+            FindingName::AbandonedWrite,
+            open_fact.or(read_fact).or(recurrence_fact).or(retry_fact),
+        );
     }
 
     fn create_finding(&self, name: FindingName, context: &Context) -> Finding {

@@ -237,8 +237,11 @@ impl Checker {
 
     fn apply_receipt(&mut self, exchange: &Arc<Exchange>, receipt: Receipt, time: Bounds, delay_ms: u32) {
         let is_new = self.attempts.add_receipt(exchange, receipt);
-        self.lost_writes.locate_write(exchange, receipt);
-        let Some(write) = self.attempts.get_write(exchange.write_id).filter(|_| is_new) else { return };
+        let Some(write) = self.attempts.get_write(exchange.write_id) else { return };
+        self.lost_writes.locate_write(exchange.write_id, write);
+        if !is_new {
+            return;
+        }
         let saved = attempts::SavedWrite { exchange, receipt, write, time, receipt_delay_ms: delay_ms };
         self.lost_writes.add_saved_records(&saved, &self.context);
         self.draws.add_saved_records(&saved, &self.attempts, &self.context);
@@ -268,7 +271,7 @@ impl Checker {
     fn expire_state(&mut self, now_us: u64) {
         let unsaved_us = self.attempts.expire_writes(now_us, &self.context);
         let start_us = unsaved_us.min(self.context.find_pause_start().unwrap_or(now_us));
-        self.lost_writes.expire_history(now_us, start_us, &self.attempts);
+        self.lost_writes.expire_history(now_us, &self.attempts);
         self.draws.expire_draws(start_us.saturating_sub(RETRY_PERIOD_US), &self.attempts);
         self.draw_retries.expire_attempts(now_us);
         self.streams.expire_streams(now_us);

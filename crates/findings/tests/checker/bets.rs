@@ -353,8 +353,8 @@ fn fault_provokes_a_late_bet_only_if_it_kept_the_draw_pending() {
         let mut trace = Trace::new();
         trace.start_fault("stall", FaultEffect::DelaysRounds);
         let sent = trace.send_write(None, &[create_draw("a", 2)]);
-        let (receipt, fault) = (Some(trace.commit_write(sent)), is_withheld.then_some(FAULT_ID));
-        trace.end_request(sent, Response { status: Some(200), receipt, fault, ..Response::default() });
+        let (receipt, round_fault) = (Some(trace.commit_write(sent)), is_withheld.then_some(FAULT_ID));
+        trace.end_request(sent, Response { status: Some(200), receipt, round_fault, ..Response::default() });
         trace.advance_time(pause_ms);
         trace.save_record(create_bet("t", 1));
         assert_eq!(trace.list_faults(), [expected.map(Into::into)]);

@@ -89,7 +89,7 @@ fn write_that_is_still_being_retried_is_only_suspected() {
     trace.advance_time(23_000);
     assert_eq!(trace.list_live(), list_abandoned(Suspected));
     trace.advance_time(2_000);
-    assert_eq!(trace.list_findings(None, false).1, false);
+    assert!(!trace.list_findings(None, false).1);
     assert_eq!(trace.list_live(), list_abandoned(Proven));
 }
 
@@ -111,6 +111,19 @@ fn retry_that_is_answered_before_the_first_attempt_ends_resolves_it() {
     trace.answer_retry("first", &create_bets(&[1]), receipt);
     trace.advance_time(20_000);
     trace.lose_response(sent, receipt);
+    assert_eq!(trace.finish_app(), []);
+}
+
+#[test]
+fn attempt_that_a_paused_gateway_reads_after_its_retry_is_not_lost() {
+    let mut trace = Trace::new();
+    trace.node = OTHER_GATEWAY;
+    let receipt = trace.save_records(Some("first"), &create_bets(&[1]));
+    trace.node = GATEWAY;
+    let sent = trace.send_write(Some("first"), &create_bets(&[1]));
+    trace.change_request(|request| request.max_age_us = 5_000_000);
+    trace.disconnect_request(sent);
+    trace.report_saved(sent, Receipt { is_replay: true, ..receipt });
     assert_eq!(trace.finish_app(), []);
 }
 
