@@ -16,6 +16,7 @@ mod repeat_command;
 mod run_checks;
 mod run_report;
 mod text_reader;
+mod trace_file;
 mod user_command;
 
 use std::process::ExitCode;

@@ -8,7 +8,7 @@ use crate::run_report::FinishedRun;
 fn check_records(run: &FinishedRun) -> Option<Check> {
     let audit = run.audit.as_ref().ok()?;
     let has_passed = run.command_exit_code == 0 && audit.verdict == Verdict::Passed;
-    (has_passed && audit.record_count <= run.initial_record_count).then(|| {
+    (has_passed && !run.has_read_records && audit.record_count <= run.initial_record_count).then(|| {
         Check::new(CheckKind::Command, "records", Verdict::Inconclusive, "the command saved no record")
             .with_reason("Your command exited with 0, but saved no record")
     })

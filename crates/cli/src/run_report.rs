@@ -8,7 +8,9 @@ use wildgate_control::timeline::{Outage, OutageCause, Sample};
 use wildgate_control::{DataDir, NetworkSnapshot, NetworkState, NodeState, Role, Timeline};
 use wildgate_findings::{FindingList, FindingName};
 use wildgate_node::data_dir::{remove_empty_directory, remove_file};
-use wildgate_report::{Check, CheckKind, Interruption, RunInput, RunReport, Verdict};
+use wildgate_report::{
+    Check, CheckKind, FailedTest, FailureLevel, Interruption, RunInput, RunReport, Verdict,
+};
 
 use crate::repeat_command::{SCENARIO_FILE_NAME, create_repeat_command};
 use crate::run_checks::list_coverage_checks;
@@ -27,7 +29,10 @@ pub struct FinishedRun<'a> {
     pub findings: &'a FindingList,
     /// The length of the log when the command started.
     pub initial_record_count: u64,
-    pub fails_on_findings: bool,
+    pub failure_level: FailureLevel,
+    pub failed_tests: Vec<FailedTest>,
+    /// The command has read records of earlier launches. It is determined only if the command has saved none.
+    pub has_read_records: bool,
     /// Why the supervisor gave no state after the command.
     pub supervisor_error: Option<anyhow::Error>,
     pub state: &'a NetworkState,
@@ -156,7 +161,7 @@ pub fn create_report(run: &FinishedRun) -> Result<RunReport> {
     checks.extend(list_coverage_checks(run));
     let mut findings = run.findings.clone();
     if let Ok(audit) = run.audit {
-        // A gateway remembers only the latest ids.
+        // The trace lacks the draws of embedded clients.
         findings.merge_group(FindingName::RepeatedDrawId, &audit.findings);
     }
     let resumed_data_dir = run.is_resumed.then_some(run.data_dir);
@@ -170,7 +175,8 @@ pub fn create_report(run: &FinishedRun) -> Result<RunReport> {
             log_record_count: run.audit.as_ref().map_or(0, |audit| audit.record_count),
             interruption: run.interruption,
             findings,
-            fails_on_findings: run.fails_on_findings,
+            failure_level: run.failure_level,
+            failed_tests: run.failed_tests.clone(),
             forced_draw_count: draws.map(|draws| draws.forced_count),
             late_draw_count: draws.map(|draws| draws.late_count),
             late_draws: draws.map(|draws| draws.late.clone()).unwrap_or_default(),

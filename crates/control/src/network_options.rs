@@ -174,6 +174,11 @@ impl NetworkOptions {
         }
     }
 
+    /// The `[findings]` table of `scenario`.
+    pub fn read_finding_settings(&self) -> Result<wildgate_findings::FindingSettings> {
+        Ok(self.read_source()?.create_scenario()?.findings)
+    }
+
     /// Call it once per command: the file may be a pipe.
     pub(crate) fn read_source(&self) -> Result<ScenarioSource> {
         let name = self.scenario.as_deref().unwrap_or("healthy");

@@ -163,8 +163,21 @@ impl Finding {
         text.extend(self.test.iter().map(|test| format!(" Test: {test:?}.")));
         text.extend(self.fault.iter().map(|fault| format!(" Provoked by {fault}.")));
         text.extend(self.open_fact.iter().map(|fact| format!(" The trace does not show {fact}.")));
-        text
+        escape_controls(&text)
     }
+}
+
+/// An app's `text` for one line of a terminal.
+pub fn escape_controls(text: &str) -> String {
+    let mut output = String::with_capacity(text.len());
+    for character in text.chars() {
+        if character.is_control() {
+            output.extend(character.escape_default())
+        } else {
+            output.push(character)
+        }
+    }
+    output
 }
 
 pub(crate) fn cut_record(text: &[u8]) -> String {

@@ -20,10 +20,13 @@ mod recent_map;
 mod settings;
 mod storm;
 mod summary;
+mod trace_file;
 
 pub use crate::checker::Checker;
 pub use crate::clocks::{ClockOffset, NodeClocks};
-pub use crate::finding::{Finding, FindingGroup, FindingList, FindingName, MAX_FINDING_COUNT};
+pub use crate::finding::{
+    Finding, FindingGroup, FindingList, FindingName, MAX_FINDING_COUNT, escape_controls,
+};
 pub use crate::inquiry::{
     BetProbe, CopySearch, DrawWait, INQUIRY_PATH, Inquiry, InquiryAnswer, LocatedRecords, REPLICATION_PATH,
     ReadProbe, ReadSummary, RecordCopy, UnseenDraw, WriteDescription,
@@ -40,6 +43,7 @@ pub use crate::recent_map::RecentMap;
 pub use crate::settings::FindingSettings;
 pub use crate::storm::{AnsweredRequest, ExpectedAnswers};
 pub use crate::summary::{convert_leaf_hash, summarize_records};
+pub use crate::trace_file::check_trace_file;
 
 /// A hash of a record's canonical text, of a label or of an idempotency key.
 pub fn compute_fingerprint(bytes: &[u8]) -> u64 {

@@ -1,4 +1,4 @@
-// The findings so far, in one collapsible group for each name.
+// The findings so far, in one collapsible group for each name and level.
 
 import { createElement, formatCount, getElement, requestJson, updateChildren } from "./common.js";
 
@@ -9,7 +9,11 @@ function createRow(finding) {
     [finding.time_unix_ms == null ? "–" : new Date(finding.time_unix_ms).toLocaleTimeString()],
     [finding.test ?? "–"],
     [finding.key ?? "–"],
-    [finding.detail, ...finding.records.map((record) => createElement("pre", {}, record))],
+    [
+      finding.detail,
+      finding.open_fact == null ? "" : ` The trace does not show ${finding.open_fact}.`,
+      ...finding.records.map((record) => createElement("pre", {}, record)),
+    ],
     [finding.fault ?? "no fault"],
   ];
   const createCell = (children, index) =>
@@ -17,14 +21,15 @@ function createRow(finding) {
   return createElement("tr", {}, ...cells.map(createCell));
 }
 
-function createGroup(name, count, findings, isOpen) {
-  const badge = createElement("span", { className: "badge warning" }, name);
+function createGroup(name, count, findings, isSuspected, openIds) {
+  const [id, noun] = isSuspected ? [`suspected ${name}`, "suspected finding"] : [name, "finding"];
+  const badge = createElement("span", { className: isSuspected ? "badge" : "badge warning" }, name);
   const omission = count > findings.length ? `, of which the first ${findings.length} are listed` : "";
   const columns = COLUMN_NAMES.map((columnName) => createElement("th", {}, columnName));
   return createElement(
     "details",
-    { open: isOpen, dataset: { name } },
-    createElement("summary", {}, badge, ` ${formatCount(count, "finding")}${omission}`),
+    { open: openIds.includes(id), dataset: { name: id } },
+    createElement("summary", {}, badge, ` ${formatCount(count, noun)}${omission}`),
     createElement(
       "table",
       { className: "stacking" },
@@ -39,11 +44,16 @@ export async function refreshFindings() {
   const list = await requestJson("/dashboard/findings").catch(() => null);
   if (!list) return;
   const container = getElement("finding-groups");
-  const openNames = [...container.querySelectorAll("details[open]")].map((group) => group.dataset.name);
-  const groups = Object.entries(list.finding_counts).map(([name, count]) => {
-    const findings = list.findings.filter((finding) => finding.name === name);
-    return createGroup(name, count, findings, openNames.includes(name));
-  });
+  const openIds = [...container.querySelectorAll("details[open]")].map((group) => group.dataset.name);
+  const createGroups = (counts, findings, isSuspected) =>
+    Object.entries(counts).map(([name, count]) => {
+      const ownFindings = findings.filter((finding) => finding.name === name);
+      return createGroup(name, count, ownFindings, isSuspected, openIds);
+    });
+  const groups = [
+    ...createGroups(list.finding_counts, list.findings, false),
+    ...createGroups(list.suspected_counts, list.suspected_findings, true),
+  ];
   updateChildren(container, groups);
   const uncheckedCount = list.unchecked_request_count;
   getElement("unchecked-requests").textContent =

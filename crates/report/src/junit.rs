@@ -47,7 +47,7 @@ fn convert_findings(
     FindingGroup { name, is_suspected, count, findings }: FindingGroup,
     report: &RunReport,
 ) -> TestCase {
-    let mut status = if report.fails_on_findings && !is_suspected {
+    let mut status = if report.failure_level.includes_level(is_suspected) {
         TestCaseStatus::non_success(NonSuccessKind::Failure)
     } else {
         TestCaseStatus::skipped()

@@ -15,6 +15,7 @@ mod health;
 mod history;
 mod html;
 mod junit;
+mod request_log;
 mod run_report;
 mod sampler;
 mod spikes;
@@ -23,8 +24,10 @@ mod test_diagnostics;
 pub use dashboard::{create_asset_router, describe_fault_types, render_snapshot};
 pub use format::is_forbidden_character;
 pub use gateway_proxy::forward_read;
+pub use request_log::{RequestLog, RequestRow, TracedTest};
 pub use run_report::{
-    Check, CheckKind, HostileValidator, Interruption, LateDraw, RunInput, RunReport, Verdict,
+    Check, CheckKind, FailedTest, FailureLevel, HostileValidator, Interruption, LateDraw, RunInput,
+    RunReport, TRACE_FILE_NAME, Verdict,
 };
 pub use sampler::Sampler;
 pub use test_diagnostics::describe_test;

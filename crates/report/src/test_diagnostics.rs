@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use wildgate_api::activity::SelectedRequest;
 use wildgate_control::attribution::TestRun;
 use wildgate_control::{FaultRecord, FaultType, Role, Scenario};
-use wildgate_findings::Finding;
+use wildgate_findings::{Finding, escape_controls};
 
 /// Further requests and findings are only counted.
 const MAX_REQUEST_COUNT: usize = 40;
@@ -20,6 +20,13 @@ fn describe_request(request: &SelectedRequest) -> String {
     ];
     let details: Vec<_> = details.into_iter().flatten().collect();
     if details.is_empty() { "a read without a filter".to_owned() } else { details.join(", ") }
+}
+
+fn describe_finding(Finding { name, detail, open_fact, .. }: &Finding) -> String {
+    escape_controls(&match open_fact {
+        None => format!("finding {name}: {detail}"),
+        Some(fact) => format!("suspected {name}: {detail} The trace does not show {fact}."),
+    })
 }
 
 fn describe_state(record: &FaultRecord) -> String {
@@ -72,12 +79,7 @@ pub fn describe_test(
     if requests.len() > MAX_REQUEST_COUNT {
         lines.push(format!("  and {} more", requests.len() - MAX_REQUEST_COUNT));
     }
-    lines.extend(
-        findings
-            .iter()
-            .take(MAX_FINDING_COUNT)
-            .map(|finding| format!("finding {}: {}", finding.name, finding.detail)),
-    );
+    lines.extend(findings.iter().take(MAX_FINDING_COUNT).map(describe_finding));
     if findings.len() > MAX_FINDING_COUNT {
         lines.push(format!("and {} more findings", findings.len() - MAX_FINDING_COUNT));
     }

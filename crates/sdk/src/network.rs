@@ -183,19 +183,29 @@ impl Network {
         Ok(value)
     }
 
-    /// The app's defects so far: all, or those on a record `key`, where a trailing `*` matches a prefix.
+    /// The app's proven defects so far: all, or those on a record `key`, where a trailing `*` matches a prefix.
     /// Fails instead of returning none if a request could not be checked.
     pub async fn list_findings(&self, key: Option<&str>) -> Result<Vec<Finding>, Error> {
+        self.list_level(key, false).await
+    }
+
+    /// Like `list_findings`, for the findings that depend on their `open_fact`.
+    pub async fn list_suspected_findings(&self, key: Option<&str>) -> Result<Vec<Finding>, Error> {
+        self.list_level(key, true).await
+    }
+
+    async fn list_level(&self, key: Option<&str>, is_suspected: bool) -> Result<Vec<Finding>, Error> {
         let list = self.control.list_findings(key).await?;
+        let findings = if is_suspected { list.suspected_findings } else { list.findings };
         let unchecked_count =
             list.unchecked_request_count.saturating_sub(key.map_or(0, |_| list.unattributed_request_count));
-        if list.findings.is_empty() && unchecked_count > 0 {
+        if findings.is_empty() && unchecked_count > 0 {
             return Err(anyhow!(
                 "the findings are inconclusive: unchecked_request_count is {unchecked_count}"
             )
             .into());
         }
-        Ok(list.findings)
+        Ok(findings)
     }
 
     /// Releases the next round of a network with on-demand rounds, and returns it.

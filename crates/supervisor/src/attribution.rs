@@ -45,7 +45,9 @@ impl Supervisor {
         let keys = test.keys.iter().map(|key| Some(key.as_str())).chain(test.keys.is_empty().then_some(None));
         let lists = self.wait_for_findings(&Vec::from_iter(keys), false).await;
         let mut findings = Vec::new();
-        for finding in lists.into_iter().flat_map(|list| list.findings) {
+        for finding in
+            lists.into_iter().flat_map(|list| list.findings.into_iter().chain(list.suspected_findings))
+        {
             let is_own =
                 test.may_have_request(finding.key.as_deref(), finding.time_unix_ms.unwrap_or(u64::MAX));
             if is_own && !findings.contains(&finding) {

@@ -7,7 +7,11 @@ export type FindingName =
   | "redraw"
   | "bet_after_draw"
   | "unverified_read"
-  | "retry_storm";
+  | "retry_storm"
+  | "abandoned_draw"
+  | "unsafe_draw_retry"
+  | "needless_allow_late"
+  | "skipped_events";
 
 export interface Finding {
   name: FindingName;
@@ -23,4 +27,8 @@ export interface Finding {
   /** The text of its first three records, each cut to 1,000 bytes. */
   records: string[];
   test: string | null;
+  /** What the trace does not show about a suspected finding; null for a proven one. */
+  open_fact: string | null;
+  /** The trace entries of its requests. */
+  requests: Record<string, unknown>[];
 }

@@ -181,21 +181,31 @@ export class Network {
   }
 
   /**
-   * The app's defects so far: all, or those on a record `key`, where a trailing `*` matches a prefix.
+   * The app's proven defects so far: all, or those on a record `key`, where a trailing `*` matches a prefix.
    * Throws instead of returning none if a request could not be checked.
    */
   async listFindings({ key }: { key?: string } = {}): Promise<Finding[]> {
+    return await this.#listFindings("findings", key);
+  }
+
+  /** Like `listFindings`, for the findings that depend on their `open_fact`. */
+  async listSuspectedFindings({ key }: { key?: string } = {}): Promise<Finding[]> {
+    return await this.#listFindings("suspected_findings", key);
+  }
+
+  async #listFindings(field: "findings" | "suspected_findings", key?: string): Promise<Finding[]> {
     const query = key === undefined ? "" : `?${new URLSearchParams({ key }).toString()}`;
     const list = await this.#control.requestJson<{
       findings: Finding[];
+      suspected_findings: Finding[];
       unchecked_request_count: number;
       unattributed_request_count?: number;
     }>("GET", `/v1/findings${query}`);
     const uncheckedCount =
       list.unchecked_request_count - (key === undefined ? 0 : (list.unattributed_request_count ?? 0));
-    if (list.findings.length === 0 && uncheckedCount > 0)
+    if (list[field].length === 0 && uncheckedCount > 0)
       throw new WildgateError(`the findings are inconclusive: unchecked_request_count is ${uncheckedCount}`);
-    return list.findings;
+    return list[field];
   }
 
   /**

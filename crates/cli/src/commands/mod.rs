@@ -19,6 +19,7 @@ mod status;
 mod submit;
 mod tail;
 mod test_controls;
+mod trace;
 mod up;
 mod verify;
 
@@ -36,8 +37,10 @@ pub enum Command {
     Run(run::Arguments),
     /// Show the network's state
     Status(status::Arguments),
-    /// List the findings about the app so far; exit with 4 if there is one
+    /// List the findings about the app so far; exit with 4 if one is proven
     Findings(findings::Arguments),
+    /// Print the app's requests, each with its fault and its response
+    Trace(trace::Arguments),
     /// Stop the network and keep its data
     Down(down::Arguments),
     /// Start a fault
@@ -115,6 +118,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Heal(arguments) => block_on(heal::run_heal(arguments)),
         Command::Bench(arguments) => bench::run_bench(*arguments),
         Command::Submit(arguments) => block_on(submit::run_submit(arguments)),
+        Command::Trace(arguments) => block_on(trace::run_trace(arguments)),
         Command::Tail(arguments) => block_on(tail::run_tail(arguments)),
         Command::Draw(arguments) => block_on(draw::run_draw(*arguments)),
         Command::AdvanceRound(arguments) => block_on(test_controls::run_advance_round(arguments)),

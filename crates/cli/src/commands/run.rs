@@ -11,7 +11,7 @@ use rustix::process::Signal;
 use wildgate_audit::{AuditReport, audit_run};
 use wildgate_control::{ConfirmedBlock, DataDir, LaunchedNetwork, StopSignals};
 use wildgate_node::raise_descriptor_limit;
-use wildgate_report::{CheckKind, Interruption, RunReport, Verdict};
+use wildgate_report::{CheckKind, FailureLevel, Interruption, RunReport, Verdict};
 use wildgate_types::Height;
 
 use crate::arguments::{DataDirArguments, LaunchArguments};
@@ -20,10 +20,11 @@ use crate::run_report::{
     FinishedRun, SUPERVISOR_CHECK_NAME, check_supervisor, create_report, create_unobserved_snapshot,
     prepare_report_directory, print_if_failed, recreate_report_directory,
 };
+use crate::trace_file::{has_served_read, write_trace_file};
 use crate::user_command::{CommandOutcome, convert_signal, run_user_command};
 
 /// After a stop signal, a CI runner waits only a few seconds before it sends SIGKILL.
-const INTERRUPTED_AUDIT_TIMEOUT: Duration = Duration::from_millis(500);
+const INTERRUPTED_STEP_TIMEOUT: Duration = Duration::from_millis(500);
 /// The network broke a promise, or its supervisor failed.
 const FAILURE_EXIT_CODE: u8 = 1;
 /// With `--fail-on-inconclusive`. The audit uses 1 and 2.
@@ -31,17 +32,23 @@ pub(super) const INCONCLUSIVE_EXIT_CODE: u8 = 3;
 /// With `--fail-on-findings`.
 pub(super) const FINDINGS_EXIT_CODE: u8 = 4;
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum FindingLevel {
+    Proven,
+    Suspected,
+}
+
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Write report.json, junit.xml and report.html to this directory
+    /// Write report.json, junit.xml, report.html and trace.jsonl to this directory
     #[arg(long, value_name = "DIR")]
     report_dir: Option<PathBuf>,
     /// Exit with 3 if nothing failed, but the run did not test its scenario, as when it saved no record or a fault never fired
     #[arg(long)]
     fail_on_inconclusive: bool,
-    /// Exit with 4 if nothing else failed, but the run has a finding about the app
-    #[arg(long)]
-    fail_on_findings: bool,
+    /// Exit with 4 if nothing else failed, but the run has a proven finding about the app or, with =suspected, any
+    #[arg(long, value_name = "LEVEL", value_enum, ignore_case = true, num_args = 0..=1, require_equals = true, default_missing_value = "proven")]
+    fail_on_findings: Option<FindingLevel>,
     /// Print the report as one line of JSON, after the command's own output
     #[arg(long)]
     json: bool,
@@ -136,21 +143,41 @@ async fn run_and_audit(
         stop_signal.map(Signal::as_raw).filter(|signal| convert_signal(*signal) == command_exit_code);
     let interruption = (interruption.or(fatal_signal.map(Interruption::Signal)))
         .or((snapshot.is_stopped && command_exit_code != 0).then_some(Interruption::NetworkStopped));
+    let report_directory =
+        arguments.report_dir.as_deref().map(recreate_report_directory).and_then(print_if_failed);
+    let control = Some(network.get_control()).filter(|_| !snapshot.is_stopped);
+    let mut failed_tests = Vec::new();
+    if let Some((control, directory)) = control.zip(report_directory) {
+        let write_file = write_trace_file(control, directory, command_exit_code != 0);
+        let result = tokio::select! {
+            result = write_file => result,
+            () = wait_for_interruption(signals, &mut stop_signal) => Err(anyhow!("a signal interrupted the run before trace.jsonl was complete")),
+        };
+        failed_tests = print_if_failed(result).unwrap_or_default();
+    }
+    let is_read_only = initial_record_count > 0
+        && audit.as_ref().is_ok_and(|audit| audit.record_count <= initial_record_count);
+    let has_read_records = match control.filter(|_| is_read_only && command_exit_code == 0) {
+        Some(control) => print_if_failed(has_served_read(control).await).unwrap_or(false),
+        None => false,
+    };
     let (report, exit_code) = report_run(
         arguments,
         &FinishedRun {
             data_dir: network.get_data_dir(),
             is_resumed: arguments.is_resumed,
-            report_directory: arguments
-                .report_dir
-                .as_deref()
-                .map(recreate_report_directory)
-                .and_then(print_if_failed),
+            report_directory,
             command_exit_code,
             interruption,
             findings: &snapshot.findings,
             initial_record_count,
-            fails_on_findings: arguments.fail_on_findings,
+            failure_level: match arguments.fail_on_findings {
+                None => FailureLevel::None,
+                Some(FindingLevel::Proven) => FailureLevel::Proven,
+                Some(FindingLevel::Suspected) => FailureLevel::Suspected,
+            },
+            failed_tests,
+            has_read_records,
             supervisor_error,
             state: &snapshot.state,
             timeline: &snapshot.timeline,
@@ -160,7 +187,14 @@ async fn run_and_audit(
     Ok((report, exit_code, stop_signal))
 }
 
-/// Has a timeout from the first stop signal on, which it records in `stop_signal`.
+/// Returns `INTERRUPTED_STEP_TIMEOUT` after its call or after the first stop signal, which it records in `stop_signal`.
+async fn wait_for_interruption(signals: &mut StopSignals, stop_signal: &mut Option<Signal>) {
+    if stop_signal.is_none() {
+        *stop_signal = Some(signals.receive_signal().await.signal);
+    }
+    tokio::time::sleep(INTERRUPTED_STEP_TIMEOUT).await;
+}
+
 async fn audit_network(
     network: &LaunchedNetwork,
     start_height: Height,
@@ -171,15 +205,9 @@ async fn audit_network(
     raise_descriptor_limit()?;
     let data_dir = network.get_data_dir().to_owned();
     let audit_log = move || audit_run(&data_dir, start_height, confirmed);
-    let wait_for_timeout = async {
-        if stop_signal.is_none() {
-            *stop_signal = Some(signals.receive_signal().await.signal);
-        }
-        tokio::time::sleep(INTERRUPTED_AUDIT_TIMEOUT).await;
-    };
     tokio::select! {
         audit = tokio::task::spawn_blocking(audit_log) => audit?,
-        () = wait_for_timeout => Err(anyhow!("a signal interrupted the run before the audit was complete")),
+        () = wait_for_interruption(signals, stop_signal) => Err(anyhow!("a signal interrupted the run before the audit was complete")),
     }
 }
 
@@ -241,10 +269,17 @@ fn print_verdict(report: &RunReport, exit_code: u8) {
     if report.verdict != Verdict::Passed || finding_count > 0 {
         print_selections(report);
     }
-    if finding_count > 0 {
-        let advice = if exit_code == 0 { "; the exit code is 0 without --fail-on-findings" } else { "" };
+    let suspected_count = report.findings.count_suspected();
+    if finding_count + suspected_count > 0 {
+        let suspected =
+            if suspected_count > 0 { format!("; suspected: {suspected_count}") } else { String::new() };
+        let advice = match (exit_code, finding_count) {
+            (0, 0) => "; the exit code is 0 without --fail-on-findings=suspected",
+            (0, _) => "; the exit code is 0 without --fail-on-findings",
+            _ => "",
+        };
         print_diagnostic(format_args!(
-            "{}wildgate: findings about the app: {finding_count}{advice}",
+            "{}wildgate: findings about the app: {finding_count}{suspected}{advice}",
             report.findings
         ));
     }

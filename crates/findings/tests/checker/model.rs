@@ -370,7 +370,8 @@ fn correct_apps_get_no_proven_finding_under_random_faults() {
         assert_eq!((&list.findings[..], list.unchecked_request_count), (&[][..], 0), "seed={seed}");
         suspected_names.extend(list.suspected_counts.into_keys());
     }
-    assert_eq!(suspected_names, [Redraw, BetAfterDraw].into());
+    // Two draws of one shape are always suspected, and the others after a gap or with an uncertain arrival.
+    assert_eq!(suspected_names, [Redraw, BetAfterDraw, UnsafeDrawRetry, NeedlessAllowLate].into());
 }
 
 const DEFECTS: [(Defect, FindingName); 5] = [

@@ -1,14 +1,15 @@
-//! The sections about the app's requests: its findings, and the requests that faults selected.
+//! The sections about the app's requests: its findings, the requests of its failed tests, and those that faults selected.
 
 use maud::{Markup, html};
 use wildgate_findings::{Finding, FindingGroup};
 
 use super::{render_rows, render_text, render_word};
-use crate::RunReport;
 use crate::format::{format_count, format_seconds};
 use crate::history::FaultSummary;
+use crate::{RequestLog, RequestRow, RunReport, TRACE_FILE_NAME};
 
 const MAX_SHOWN_POSITION_COUNT: usize = 20;
+const MAX_SHOWN_REQUEST_COUNT: usize = 200;
 /// A group with more findings is collapsed.
 const MAX_EXPANDED_FINDING_COUNT: u64 = 5;
 
@@ -28,6 +29,12 @@ fn render_omission(listed_count: usize, total_count: u64) -> Markup {
     html! { @if (listed_count as u64) < total_count { p.note { "These are the first " (listed_count) " of " (total_count) "." } } }
 }
 
+fn describe_requests(finding: &Finding) -> String {
+    let mut log = RequestLog::default();
+    finding.requests.iter().for_each(|entry| _ = log.add_entry(entry));
+    log.into_rows().into_iter().map(|row| RequestRow { records: Vec::new(), ..row }.to_string()).collect()
+}
+
 fn render_finding(finding: &Finding) -> [Markup; 5] {
     [
         render_optional(finding.test.as_ref()),
@@ -37,6 +44,7 @@ fn render_finding(finding: &Finding) -> [Markup; 5] {
             @if let Some(fact) = &finding.open_fact { p { "The trace does not show " (fact) "." } }
             @if let Some(key) = &finding.idempotency_key { p.muted { "Idempotency-Key: " (key) } }
             @for record in &finding.records { pre { (record) } }
+            @if !finding.requests.is_empty() { details { summary { "Requests" } pre { (describe_requests(finding)) } } }
         },
         render_text(format_positions(&finding.positions)),
         render_text(finding.fault.as_deref().unwrap_or("no fault")),
@@ -55,6 +63,35 @@ pub(super) fn render_findings(report: &RunReport) -> Markup {
                         summary { span.badge.warning[!is_suspected] { (name) } " " (format_count(count, noun)) ". " (name.describe_fix()) }
                         (render_rows(["Test", "Key", "Detail", "Positions", "Provoked by"], findings.iter().copied().map(render_finding)))
                         (render_omission(findings.len(), count))
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn render_request(row: &RequestRow) -> [Markup; 4] {
+    [
+        render_word(row.format_time()),
+        render_word(row.node.to_string()),
+        html! { p { (row.request) } @for record in &row.records { pre { (record) } } },
+        render_text(row.results.join("; ")),
+    ]
+}
+
+pub(super) fn render_failed_tests(report: &RunReport) -> Markup {
+    const HEADING: &str = "Requests of failed tests";
+    html! {
+        @if !report.failed_tests.is_empty() {
+            section.panel aria-label=(HEADING) {
+                h2 { (HEADING) }
+                p.note { "The command " code { "wildgate trace --trace " (TRACE_FILE_NAME) " --test NAME" } " prints those of any test." }
+                @for test in &report.failed_tests {
+                    @let rows = &test.rows[..test.rows.len().min(MAX_SHOWN_REQUEST_COUNT)];
+                    details {
+                        summary { (test.name) ": " (format_count(test.rows.len() as u64, "request")) }
+                        (render_rows(["Time", "Node", "Request", "Result"], rows.iter().map(render_request)))
+                        (render_omission(rows.len(), test.rows.len() as u64))
                     }
                 }
             }

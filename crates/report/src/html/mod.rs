@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use wildgate_control::timeline::{OutageCause, Sample};
 
-use self::app::{render_findings, render_selections};
+use self::app::{render_failed_tests, render_findings, render_selections};
 use crate::behaviors::describe_behavior;
 use crate::chart::render_chart;
 use crate::dashboard::THEME_CSS;
@@ -257,6 +257,7 @@ fn render_body(report: &RunReport) -> Markup {
         }
         (render_reason(report, &total))
         (render_findings(report))
+        (render_failed_tests(report))
         (render_figures(report, &total))
         section.panel aria-label="Timeline" { (render_chart(samples, &events, 0..report.duration_ms)) }
         (render_failed_writes(&total))

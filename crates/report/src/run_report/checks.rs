@@ -7,6 +7,7 @@ use wildgate_api::activity::SelectedRequest;
 pub use wildgate_control::Verdict;
 use wildgate_findings::FindingList;
 
+use crate::FailureLevel;
 use crate::format::{format_count, format_seconds};
 use crate::history::FaultSummary;
 
@@ -140,7 +141,11 @@ pub(crate) fn sort_by_severity(checks: &[Check]) -> Vec<&Check> {
     checks
 }
 
-pub(super) fn explain_verdict(checks: &[Check], finding_count: u64, fails_on_findings: bool) -> String {
+pub(super) fn explain_verdict(
+    checks: &[Check],
+    findings: &FindingList,
+    failure_level: FailureLevel,
+) -> String {
     let has_kept_promises =
         checks.iter().all(|check| check.kind != CheckKind::Promise || check.verdict == Verdict::Passed);
     let most_severe = sort_by_severity(checks).into_iter().find(|check| check.verdict != Verdict::Passed);
@@ -156,11 +161,17 @@ pub(super) fn explain_verdict(checks: &[Check], finding_count: u64, fails_on_fin
         Some(_) => "A fault never fired, so the run did not test it".to_owned(),
     };
     let reason = most_severe.and_then(|check| check.reason.clone()).unwrap_or(reason);
-    let findings = format!("The run has {} about your app", format_count(finding_count, "finding"));
-    match (finding_count, most_severe.map(|check| check.verdict)) {
-        (0, _) => format!("{reason}."),
-        (_, Some(Verdict::Failed)) => format!("{reason}. {findings}."),
-        _ if fails_on_findings => format!("{findings}, so --fail-on-findings fails it. {reason}."),
-        _ => format!("{findings}. {reason}."),
+    let counts = [(findings.count_findings(), "finding"), (findings.count_suspected(), "suspected finding")];
+    let counts =
+        counts.into_iter().filter(|(count, _)| *count > 0).map(|(count, noun)| format_count(count, noun));
+    let counts = Vec::from_iter(counts);
+    let sentence = format!("The run has {} about your app", counts.join(" and "));
+    match most_severe.map(|check| check.verdict) {
+        _ if counts.is_empty() => format!("{reason}."),
+        Some(Verdict::Failed) => format!("{reason}. {sentence}."),
+        _ if failure_level.is_met_by(findings) => {
+            format!("{sentence}, so --fail-on-findings fails it. {reason}.")
+        }
+        _ => format!("{sentence}. {reason}."),
     }
 }

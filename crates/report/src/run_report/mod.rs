@@ -20,10 +20,37 @@ pub use self::checks::{Check, CheckKind, Interruption, Verdict};
 use self::checks::{check_command, check_fault, check_findings, explain_verdict};
 use crate::behaviors::count_actions;
 use crate::history::RunHistory;
-use crate::{html, junit};
+use crate::{RequestRow, html, junit};
 
 const REPORT_FORMAT_VERSION: u32 = 1;
 const FILE_NAMES: [&str; 3] = ["report.json", "junit.xml", "report.html"];
+pub const TRACE_FILE_NAME: &str = "trace.jsonl";
+
+/// The findings that fail a run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum FailureLevel {
+    #[default]
+    None,
+    Proven,
+    /// And the proven ones.
+    Suspected,
+}
+
+impl FailureLevel {
+    pub(crate) fn includes_level(self, is_suspected: bool) -> bool {
+        self == Self::Suspected || (self == Self::Proven && !is_suspected)
+    }
+
+    pub(crate) fn is_met_by(self, findings: &FindingList) -> bool {
+        findings.list_groups().any(|group| self.includes_level(group.is_suspected))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct FailedTest {
+    pub name: String,
+    pub rows: Vec<RequestRow>,
+}
 
 #[derive(Clone, Debug, Serialize)]
 pub struct HostileValidator {
@@ -42,7 +69,8 @@ pub struct RunInput {
     /// Those besides the command's exit code and the scheduled faults.
     pub checks: Vec<Check>,
     pub findings: FindingList,
-    pub fails_on_findings: bool,
+    pub failure_level: FailureLevel,
+    pub failed_tests: Vec<FailedTest>,
     /// The length of the audited log, with the records of earlier launches; 0 if it is unknown.
     pub log_record_count: u64,
     /// Both counts are `None` without an audit.
@@ -70,7 +98,9 @@ pub struct RunReport {
     #[serde(flatten)]
     pub findings: FindingList,
     #[serde(skip)]
-    pub(crate) fails_on_findings: bool,
+    pub(crate) failure_level: FailureLevel,
+    #[serde(skip)]
+    pub(crate) failed_tests: Vec<FailedTest>,
     pub hostile_validators: Vec<HostileValidator>,
     pub forced_draw_count: Option<u64>,
     pub late_draw_count: Option<u64>,
@@ -113,13 +143,12 @@ impl RunReport {
         checks.extend(input.checks);
         checks.extend(history.faults.iter().filter_map(|fault| check_fault(fault, duration_ms)));
         checks.extend(check_findings(&input.findings));
-        let finding_count = input.findings.count_findings();
-        let is_failed_by_findings = input.fails_on_findings && finding_count > 0;
+        let is_failed_by_findings = input.failure_level.is_met_by(&input.findings);
         let least_verdict = if is_failed_by_findings { Verdict::Failed } else { Verdict::Passed };
         Self {
             format_version: REPORT_FORMAT_VERSION,
             verdict: checks.iter().map(|check| check.verdict).fold(least_verdict, Verdict::max),
-            reason: explain_verdict(&checks, finding_count, input.fails_on_findings),
+            reason: explain_verdict(&checks, &input.findings, input.failure_level),
             repeat_command: input.repeat_command,
             command_exit_code,
             network_id: state.network_id.to_string(),
@@ -129,7 +158,8 @@ impl RunReport {
             record_count: count_records(&history.samples),
             checks,
             findings: input.findings,
-            fails_on_findings: input.fails_on_findings,
+            failure_level: input.failure_level,
+            failed_tests: input.failed_tests,
             hostile_validators: state.validators.iter().filter_map(summarize_hostility).collect(),
             forced_draw_count: input.forced_draw_count,
             late_draw_count: input.late_draw_count,
@@ -142,15 +172,17 @@ impl RunReport {
     pub fn add_check(&mut self, check: Check) {
         self.verdict = self.verdict.max(check.verdict);
         self.checks.push(check);
-        self.reason = explain_verdict(&self.checks, self.findings.count_findings(), self.fails_on_findings);
+        self.reason = explain_verdict(&self.checks, &self.findings, self.failure_level);
     }
 
     /// Creates the directory and removes earlier reports, which would pass for those of an aborted run.
     pub fn prepare_directory(report_directory: &Path) -> std::io::Result<()> {
         std::fs::create_dir_all(report_directory)?;
-        FILE_NAMES.into_iter().try_for_each(|name| match std::fs::remove_file(report_directory.join(name)) {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
-            result => result,
+        FILE_NAMES.into_iter().chain([TRACE_FILE_NAME]).try_for_each(|name| {
+            match std::fs::remove_file(report_directory.join(name)) {
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+                result => result,
+            }
         })
     }
 

@@ -92,7 +92,7 @@ fn files_list_findings_hostile_actions_draws_and_unfired_faults() {
         remainder =
             remainder.split_once(expected).unwrap_or_else(|| panic!("{expected} is out of order: {html}")).1;
     }
-    let [_, xml, _] = write_and_read_files(&state, RunInput { fails_on_findings: true, ..input });
+    let [_, xml, _] = write_and_read_files(&state, RunInput { failure_level: FailureLevel::Proven, ..input });
     assert!(xml.contains(r#"failures="2""#), "{xml}");
 }
 
@@ -143,7 +143,7 @@ fn reason_states_why_the_run_did_not_pass() {
             "The run could not check all requests",
         ),
         (
-            RunInput { findings: create_findings("a", 311), fails_on_findings: true, ..passed },
+            RunInput { findings: create_findings("a", 311), failure_level: FailureLevel::Proven, ..passed },
             Failed,
             "The run has 311 findings about your app, so --fail-on-findings fails it.",
         ),

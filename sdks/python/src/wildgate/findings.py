@@ -1,6 +1,6 @@
 """Defects of an app that the network has seen in its requests."""
 
-from typing import Literal, TypedDict
+from typing import Any, Literal, TypedDict
 
 FindingName = Literal[
     "duplicate_write",
@@ -10,6 +10,10 @@ FindingName = Literal[
     "bet_after_draw",
     "unverified_read",
     "retry_storm",
+    "abandoned_draw",
+    "unsafe_draw_retry",
+    "needless_allow_late",
+    "skipped_events",
 ]
 
 
@@ -27,3 +31,7 @@ class Finding(TypedDict):
     records: list[str]
     """The text of its first three records, each cut to 1,000 bytes."""
     test: str | None
+    open_fact: str | None
+    """What the trace does not show about a suspected finding; `None` for a proven one."""
+    requests: list[dict[str, Any]]
+    """The trace entries of its requests."""

@@ -201,18 +201,25 @@ class Network:
         return [record for record in records if (record["end_unix_ms"] or since_unix_ms) >= since_unix_ms]
 
     def list_findings(self, key: str | None = None) -> list[Finding]:
-        """The app's defects so far: all, or those on a record `key`, where a trailing `*` matches a prefix.
+        """The app's proven defects so far: all, or those on a record `key`, where a trailing `*` matches a prefix.
 
         Raises `WildgateError` instead of returning none if a request could not be checked.
         """
+        return self._list_findings("findings", key)
+
+    def list_suspected_findings(self, key: str | None = None) -> list[Finding]:
+        """Like `list_findings`, for the findings that depend on their `open_fact`."""
+        return self._list_findings("suspected_findings", key)
+
+    def _list_findings(self, field: str, key: str | None) -> list[Finding]:
         query = "" if key is None else "?" + urlencode({"key": key})
         response = self._control.request_json("GET", f"/v1/findings{query}")
         unchecked_count = response["unchecked_request_count"]
         if key is not None:
             unchecked_count -= response.get("unattributed_request_count", 0)
-        if not response["findings"] and unchecked_count:
+        if not response[field] and unchecked_count:
             raise WildgateError(f"the findings are inconclusive: unchecked_request_count is {unchecked_count}")
-        return list(response["findings"])
+        return list(response[field])
 
     def report_test(self, name: str, keys: Iterable[str], duration_s: float, *, is_failed: bool = False) -> str | None:
         """Names a test that has ended beside the requests and findings on its `keys`, where `*` ends a prefix.
