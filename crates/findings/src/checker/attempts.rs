@@ -11,7 +11,7 @@ use wildgate_trace::{Fingerprint, GapCause, Node, Receipt, RecordSummary, Reques
 
 use super::context::Context;
 use super::exchange::{Bounds, End, Exchange};
-use super::{MILLISECOND_US, RETRY_PERIOD_US, SECOND_US};
+use super::{RETRY_PERIOD_US, SECOND_US};
 use crate::draw::hash_value;
 use crate::{FindingSettings, compute_fingerprint};
 
@@ -85,8 +85,8 @@ impl AttemptTable {
 
     pub fn start_attempt(&mut self, exchange: &Arc<Exchange>, settings: &FindingSettings) {
         let Some(request) = &exchange.request.write else { return };
-        let age_us = request.call_age_ms.unwrap_or(0).saturating_mul(MILLISECOND_US).min(exchange.time_us);
-        let arrival = exchange.arrival.add_offset(-age_us.cast_signed());
+        let age_ms = i64::try_from(request.call_age_ms.unwrap_or(0)).unwrap_or(i64::MAX);
+        let arrival = exchange.arrival.add_offset(age_ms.saturating_mul(-1_000));
         let first = FirstAttempt { arrival, seen_height: request.seen_height.unwrap_or(0) };
         let write =
             self.writes.entry(exchange.write_id).and_modify(|write| write.is_retried = true).or_insert(
@@ -96,7 +96,7 @@ impl AttemptTable {
                     receipt: None,
                     is_replay: false,
                     is_confirmed: false,
-                    is_retried: age_us > 0,
+                    is_retried: age_ms > 0,
                     start_height: self.height,
                     open_count: 0,
                     expiry_us: exchange.time_us.saturating_add(RETRY_PERIOD_US),

@@ -124,8 +124,10 @@ impl Context {
         })
     }
 
-    pub fn has_lost_entries(&self, times_us: Range<u64>) -> bool {
-        self.list_gaps(times_us).any(|gap| gap.cause == GapCause::LostEntries)
+    /// A gateway that is still paused may be on a machine whose entries have not arrived.
+    pub fn may_lack_entries(&self, times_us: Range<u64>) -> bool {
+        self.list_gaps(times_us)
+            .any(|gap| gap.cause == GapCause::LostEntries || (gap.cause == GapCause::Pause && gap.depth > 0))
     }
 
     /// The earliest start of a gateway's pause that has not ended.

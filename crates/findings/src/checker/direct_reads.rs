@@ -9,7 +9,7 @@ use wildgate_trace::{GapCause, Node, SmolStr};
 
 use super::context::Context;
 use super::exchange::{Exchange, Route};
-use super::report::{Description, LOST_ENTRIES, Report};
+use super::report::{Description, MISSING_ENTRIES, Report};
 use super::{MILLISECOND_US, RETRY_PERIOD_US};
 use crate::FindingName;
 use crate::draw::hash_value;
@@ -101,7 +101,7 @@ impl DirectReads {
                 .any(|gap| gap.cause == GapCause::LostEntries && gap.times_us.end > *time_us);
             let round_fact = (read.target.route == Route::Round)
                 .then_some("whether the app verifies the round's signature itself");
-            report.add_finding((name, round_fact.or(has_gap.then_some(LOST_ENTRIES))), key, |context| {
+            report.add_finding((name, round_fact.or(has_gap.then_some(MISSING_ENTRIES))), key, |context| {
                 let others = match BTreeSet::from_iter(reads.iter().map(|(_, read)| read.node)).len() - 1 {
                     0 => String::new(),
                     count => format!("; it trusted {count} more in the same way"),

@@ -18,7 +18,7 @@ use super::attempts::{AttemptTable, SavedWrite, hash_purpose};
 use super::bets::{Bet, report_late_bets};
 use super::context::Context;
 use super::exchange::{Bounds, End, Exchange, Read, Route};
-use super::report::{Description, LOST_ENTRIES, OpenFact, Report};
+use super::report::{Description, MISSING_ENTRIES, OpenFact, Report};
 use super::{MILLISECOND_US, SECOND_US};
 use crate::draw::{describe_redraw, describe_repeated_id, hash_value};
 use crate::{Finding, FindingName};
@@ -530,8 +530,8 @@ impl SavedDraw {
             "whether the two draws have one purpose, since their data differs"
         } else if last_end.is_some_and(|end| end.response.delivery == Delivery::Unknown) {
             "whether the app was still waiting for the first draw after its half-close"
-        } else if context.has_lost_entries(arrival.earliest_us..u64::MAX) {
-            LOST_ENTRIES
+        } else if context.may_lack_entries(arrival.earliest_us..u64::MAX) {
+            MISSING_ENTRIES
         } else if report.now_us >= self.compute_pause_end(arrival.latest_us, context)
             || (report.is_final && has_second_outcome)
         {

@@ -15,7 +15,7 @@ use wildgate_trace::{Delivery, FaultEffect, Fingerprint, GapCause, Node, Receipt
 use super::attempts::{AttemptTable, SavedWrite, Write};
 use super::context::Context;
 use super::exchange::{Bounds, End, Exchange, Read, Route};
-use super::report::{Description, LOST_ENTRIES, OpenFact, Report};
+use super::report::{Description, MISSING_ENTRIES, OpenFact, Report};
 use super::{ARRIVAL_TOLERANCE_US, MILLISECOND_US, RETRY_PERIOD_US, SECOND_US};
 use crate::{Finding, FindingName};
 
@@ -37,6 +37,7 @@ struct SavedRecord {
     write_id: u64,
     /// Of its write's first attempt.
     arrival: Bounds,
+    saved_us: u64,
     /// Its write has a `Wildgate-Operation`.
     has_operation: bool,
     /// It follows an equal record whose write had its receipt, which a retry does not.
@@ -207,6 +208,7 @@ impl LostWrites {
             height: saved.receipt.height,
             write_id: exchange.write_id,
             arrival: saved.write.first.arrival,
+            saved_us: saved.time.earliest_us,
             has_operation: operation.is_some(),
             is_recurring: false,
         };
@@ -363,13 +365,16 @@ impl LostWrite {
         } else if self.may_have_receipt {
             Some("whether the app got the receipt, which followed its half-close")
         } else {
-            context.has_lost_entries(self.attempts[0].time_us..u64::MAX).then_some(LOST_ENTRIES)
+            context.may_lack_entries(self.attempts[0].time_us..u64::MAX).then_some(MISSING_ENTRIES)
         }
     }
 
     fn judge_copies(&self) -> OpenFact {
         let is_concurrent = |copy: &SavedRecord| {
-            copy.arrival.earliest_us.saturating_add(ARRIVAL_TOLERANCE_US) < self.loss_time.latest_us
+            // A gateway may read a disconnect just after the next request, but before that is saved.
+            let time_us = if self.get_first_end().is_crash { copy.arrival.latest_us } else { copy.saved_us };
+            time_us.min(copy.arrival.earliest_us.saturating_add(ARRIVAL_TOLERANCE_US))
+                < self.loss_time.latest_us
         };
         let last_arrival_us = self.copies.values().map(|copy| copy.arrival.latest_us).max().unwrap_or(0);
         if self.is_recurring {

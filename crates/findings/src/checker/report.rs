@@ -13,7 +13,7 @@ use crate::{Finding, FindingList, FindingName};
 /// Why a finding is only suspected; `None` for a proven one.
 pub(super) type OpenFact = Option<&'static str>;
 
-pub(super) const LOST_ENTRIES: &str = "whether the entries that the trace has lost explain it";
+pub(super) const MISSING_ENTRIES: &str = "whether requests that are missing from it explain the finding";
 
 pub(super) struct Report<'a> {
     pub context: &'a Context,

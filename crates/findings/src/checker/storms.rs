@@ -1,6 +1,6 @@
-//! `retry_storm`: the app repeated a refused request within one `Retry-After`, 8 times with one idempotency key or 50
-//! times on one connection. It is suspected if separate tasks that wait could have sent those requests: if they are
-//! slower, if several then succeed, or if none does.
+//! `retry_storm`: the app repeated a refused request within its `Retry-After`, 8 times with one idempotency key or 50
+//! times on one connection. It is suspected if separate tasks that wait could have sent those requests: if several
+//! then succeed, or if none does.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use wildgate_trace::{Delivery, Node};
 
 use super::exchange::{End, Exchange};
-use super::report::{Description, LOST_ENTRIES, OpenFact, Report};
+use super::report::{Description, MISSING_ENTRIES, OpenFact, Report};
 use super::{MILLISECOND_US, SECOND_US};
 use crate::FindingName;
 use crate::draw::hash_value;
@@ -17,6 +17,8 @@ use crate::draw::hash_value;
 const KEY_REPEAT_COUNT: u32 = 8;
 /// Of equal requests on one connection. It is higher, because the tasks of an app share their connections.
 const CONNECTION_REPEAT_COUNT: u32 = 50;
+/// With one answer, all but one of this many tasks would have given up.
+const MIN_PROVEN_TASK_COUNT: u32 = 3;
 /// Beyond this many times those counts, the attempts are not taken for tasks that all give up.
 const MAX_TASK_FACTOR: u32 = 10;
 /// A request on another connection within this time of the refusal is a concurrent duplicate, and no repeat.
@@ -33,6 +35,7 @@ struct Sequence {
     period_start_us: u64,
     period_end_us: u64,
     period_repeat_count: u32,
+    max_period_repeat_count: u32,
     first_retry_after_s: u32,
     repeat_count: u32,
     /// Of the last `Retry-After`.
@@ -106,6 +109,7 @@ impl StormTable {
                 period_start_us: time_us,
                 period_end_us: end_us,
                 period_repeat_count: 0,
+                max_period_repeat_count: 0,
                 first_retry_after_s: retry_after_s,
                 repeat_count: 0,
                 end_us,
@@ -126,6 +130,7 @@ impl StormTable {
             sequence.period_repeat_count += 1;
         }
         sequence.repeat_count += 1;
+        sequence.max_period_repeat_count = sequence.max_period_repeat_count.max(sequence.period_repeat_count);
         // `refuse_write` doubles its `Retry-After` for a slow loop.
         let is_slow_loop = is_keyed
             && (sequence.repeat_count >= KEY_REPEAT_COUNT
@@ -144,7 +149,7 @@ impl StormTable {
             });
         }
         if let Some(storm) = sequence.storm_index.map(|index| &mut self.storms[index]) {
-            storm.max_period_repeat_count = storm.max_period_repeat_count.max(sequence.period_repeat_count);
+            storm.max_period_repeat_count = sequence.max_period_repeat_count;
             (storm.repeat_count, storm.end_us) = (sequence.repeat_count, end_us);
         }
     }
@@ -219,12 +224,12 @@ impl Storm {
         let task_answer_count = if limit == KEY_REPEAT_COUNT { 2 } else { task_count / 2 };
         let may_be_waiting =
             !report.is_final && report.now_us < self.end_us.saturating_add(CONCURRENCY_PERIOD_US);
-        let may_be_tasks = task_count <= limit
+        let may_be_tasks = task_count < MIN_PROVEN_TASK_COUNT
             || self.answer_count >= task_answer_count
             || ((self.answer_count == 0 || may_be_waiting) && task_count <= MAX_TASK_FACTOR * limit);
         let times_us = self.exchange.time_us..self.compute_answer_deadline();
         (may_be_tasks
             .then_some("whether the attempts are those of one loop, or of separate tasks that each wait"))
-        .or_else(|| report.context.has_lost_entries(times_us).then_some(LOST_ENTRIES))
+        .or_else(|| report.context.may_lack_entries(times_us).then_some(MISSING_ENTRIES))
     }
 }

@@ -10,7 +10,7 @@ use wildgate_trace::{Delivery, Node, RequestId, SmolStr};
 use super::RETRY_PERIOD_US;
 use super::attempts::SavedWrite;
 use super::exchange::{End, Exchange, Read, Route};
-use super::report::{Description, LOST_ENTRIES, Report};
+use super::report::{Description, MISSING_ENTRIES, Report};
 use crate::FindingName;
 
 /// The `key` and the `kind`.
@@ -140,9 +140,10 @@ impl StreamTable {
                 continue;
             }
             let open_fact = match stream.exchange.shares_operation(second) {
-                Some(_) => {
-                    report.context.has_lost_entries(stream.exchange.time_us..u64::MAX).then_some(LOST_ENTRIES)
-                }
+                Some(_) => report
+                    .context
+                    .may_lack_entries(stream.exchange.time_us..u64::MAX)
+                    .then_some(MISSING_ENTRIES),
                 None => Some("whether the second stream resumes the first, or belongs to another consumer"),
             };
             let (name, fault) =

@@ -2,6 +2,7 @@
 
 mod bets;
 mod draws;
+mod files;
 mod model;
 mod reads;
 mod storms;

@@ -382,6 +382,10 @@ const DEFECTS: [(Defect, FindingName); 5] = [
     (Defect::TightLoop, RetryStorm),
 ];
 
+pub fn generate_defective_trace(seed: u64) -> Vec<Entry> {
+    Model::generate_trace(seed, Some(DEFECTS[seed as usize % DEFECTS.len()].0))
+}
+
 #[test]
 fn each_defect_is_proven_under_random_faults() {
     for (defect, name) in DEFECTS {
@@ -395,7 +399,7 @@ fn each_defect_is_proven_under_random_faults() {
 #[test]
 fn any_split_of_a_trace_gives_the_same_findings() {
     for seed in 0..200 {
-        let entries = Model::generate_trace(seed, Some(DEFECTS[seed as usize % DEFECTS.len()].0));
+        let entries = generate_defective_trace(seed);
         let (mut random, mut checker) =
             (ChaCha8Rng::seed_from_u64(seed), Checker::new(FindingSettings::default(), 1));
         let mut queues = [0, 1]

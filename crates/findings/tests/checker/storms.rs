@@ -39,9 +39,9 @@ fn list_storm(level: Option<Level>) -> Summary {
 }
 
 #[test]
-fn loop_is_proven_if_it_is_fast_and_suspected_if_it_is_slow() {
+fn loop_is_proven_unless_two_tasks_could_send_its_attempts() {
     for interval_ms in (1..950).step_by(12) {
-        let level = if 8 * interval_ms < 950 { Proven } else { Suspected };
+        let level = if 2 * interval_ms < 950 { Proven } else { Suspected };
         assert_eq!(
             run_tasks(true, 0..1, interval_ms, 9 * interval_ms, true),
             list_storm(Some(level)),
@@ -95,14 +95,18 @@ fn single_task_is_no_storm_although_its_timer_is_early() {
 }
 
 #[test]
-fn slow_loop_is_suspected_once_a_fault_has_doubled_its_retry_after() {
-    let mut trace = Trace::new();
-    for retry_after_s in [1, 1, 2, 2] {
+fn slow_loop_is_proven_by_the_retry_after_that_a_fault_has_doubled() {
+    for (retry_afters_s, level) in [(&[1, 1, 2, 2][..], Suspected), (&[1, 1, 2, 2, 2], Proven)] {
+        let mut trace = Trace::new();
+        for retry_after_s in retry_afters_s {
+            let sent = send_attempt(&mut trace, true);
+            trace.refuse_request(sent, *retry_after_s);
+            trace.advance_time(800);
+        }
         let sent = send_attempt(&mut trace, true);
-        trace.refuse_request(sent, retry_after_s);
-        trace.advance_time(800);
+        trace.answer_request(sent, None);
+        assert_eq!(trace.finish_app(), list_storm(Some(level)));
     }
-    assert_eq!(trace.finish_app(), list_storm(Some(Suspected)));
 }
 
 #[test]

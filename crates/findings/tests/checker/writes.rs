@@ -269,10 +269,10 @@ fn equal_record_before_a_crash_or_a_timeout_is_only_suspected() {
         let sent = trace.send_write(Some("first"), &create_bets(&[1]));
         let receipt = trace.commit_write(sent);
         trace.node = OTHER_GATEWAY;
+        trace.advance_time(2_000);
         if is_concurrent {
             trace.save_record(create_bet("t", 1));
         }
-        trace.advance_time(2_000);
         if is_crash {
             trace.start_gap(GATEWAY, GapCause::Crash)
         } else {
@@ -343,6 +343,16 @@ fn outage_leaves_an_abandoned_write_suspected_while_a_backoff_may_last() {
     trace.advance_time(3_000);
     trace.start_gap(GATEWAY, GapCause::Crash);
     assert_eq!(trace.exit_app(), list_abandoned(Proven), "the app had given up before the crash");
+}
+
+#[test]
+fn silent_gateway_may_have_answered_a_retry() {
+    let (mut trace, _) = lose_first_bets(&[1]);
+    trace.advance_time(3_000);
+    trace.start_gap(OTHER_GATEWAY, GapCause::Pause);
+    assert_eq!(trace.finish_app(), list_abandoned(Suspected));
+    trace.add_entry(OTHER_GATEWAY, Event::GapEnd { cause: GapCause::Pause });
+    assert_eq!(trace.exit_app(), list_abandoned(Proven));
 }
 
 #[test]
