@@ -11,9 +11,9 @@ use wildgate_trace::{Fingerprint, GapCause, Node, Receipt, RecordSummary, Reques
 
 use super::context::Context;
 use super::exchange::{Bounds, End, Exchange};
+use super::hash_value;
 use super::{RETRY_PERIOD_US, SECOND_US};
-use crate::draw::hash_value;
-use crate::{FindingSettings, compute_fingerprint};
+use crate::FindingSettings;
 
 #[derive(Clone, Copy)]
 pub(super) struct FirstAttempt {
@@ -71,7 +71,7 @@ pub(super) struct AttemptTable {
 }
 
 fn hash_operation(exchange: &Exchange) -> Option<Fingerprint> {
-    exchange.request.operation.as_ref().map(|operation| compute_fingerprint(operation.as_bytes()).into())
+    exchange.request.operation.as_ref().map(|operation| hash_value(operation).into())
 }
 
 impl AttemptTable {

@@ -9,10 +9,10 @@ use wildgate_trace::{GapCause, Node, SmolStr};
 
 use super::context::Context;
 use super::exchange::{Exchange, Route};
+use super::hash_value;
 use super::report::{Description, MISSING_ENTRIES, Report};
 use super::{MILLISECOND_US, RETRY_PERIOD_US};
 use crate::FindingName;
-use crate::draw::hash_value;
 
 /// The time that an app has to ask further nodes, or for a proof.
 const COMPARISON_TIME_US: u64 = 1_200 * MILLISECOND_US;

@@ -18,9 +18,10 @@ use super::attempts::{AttemptTable, SavedWrite, hash_purpose};
 use super::bets::{Bet, report_late_bets};
 use super::context::Context;
 use super::exchange::{Bounds, End, Exchange, Read, Route};
+use super::hash_value;
 use super::report::{Description, MISSING_ENTRIES, OpenFact, Report};
 use super::{MILLISECOND_US, SECOND_US};
-use crate::draw::{describe_redraw, describe_repeated_id, hash_value};
+use crate::draw::{describe_redraw, describe_repeated_id};
 use crate::{Finding, FindingName};
 
 /// A draw is overdue this long after it is saved and its round is due, or half as long once the next round is due.
@@ -125,6 +126,8 @@ struct ScopeDraws {
     pending: BTreeSet<u64>,
     /// Each with the latest time of its readiness, in that order.
     ready: VecDeque<(u64, u64)>,
+    /// The last of those times. Most bets follow it, and so need no look at `ready`.
+    ready_us: u64,
     /// The writes with a draw whose position is not known yet, and the bets that were saved meanwhile.
     unlocated_ids: BTreeSet<u64>,
     unmatched_bets: Vec<Bet>,
@@ -133,7 +136,11 @@ struct ScopeDraws {
 impl ScopeDraws {
     /// The draws that may have been pending at `time_us` or later.
     fn list_positions(&self, time_us: u64) -> impl Iterator<Item = u64> {
-        let ready = self.ready.range(self.ready.partition_point(|(ready_us, _)| *ready_us < time_us)..);
+        let index = match self.ready_us < time_us {
+            true => self.ready.len(),
+            false => self.ready.partition_point(|(ready_us, _)| *ready_us < time_us),
+        };
+        let ready = self.ready.range(index..);
         ready.map(|(_, position)| *position).chain(self.pending.iter().copied())
     }
 }
@@ -177,9 +184,8 @@ impl DrawTable {
                 identify_scope(draw.record.get_summary()).and_then(|scope| self.scopes.get_mut(&scope))
             {
                 scope.pending.remove(&position);
-                let ready_us =
-                    scope.ready.back().map_or(0, |(ready_us, _)| *ready_us).max(readiness.time.latest_us);
-                scope.ready.push_back((ready_us, position));
+                scope.ready_us = scope.ready_us.max(readiness.time.latest_us);
+                scope.ready.push_back((scope.ready_us, position));
             }
         }
     }

@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 
 use wildgate_trace::{Delivery, Entry, Event, Node, RecordSummary, Request, Response, SmolStr};
 
-use crate::draw::hash_value;
+use super::hash_value;
 
 /// Of a write in a finding's `requests`.
 const MAX_LISTED_RECORD_COUNT: usize = 10;
@@ -145,7 +145,7 @@ impl Exchange {
         };
         let (target, write_id) = match request.write.as_ref().map(|write| &write.idempotency_key) {
             None => (Target::parse_target(&request.target), 0),
-            Some(Some(key)) => (Target::default(), crate::compute_fingerprint(key.as_bytes())),
+            Some(Some(key)) => (Target::default(), hash_value(key)),
             Some(None) => (Target::default(), hash_value((node, request.id))),
         };
         Self { node, time_us, clock_error_us, request, arrival, target, write_id, end: OnceLock::new() }

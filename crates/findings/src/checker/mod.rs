@@ -16,6 +16,7 @@ mod report;
 mod storms;
 mod streams;
 
+use std::hash::{BuildHasher, Hash};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -41,6 +42,11 @@ const RETRY_PERIOD_US: u64 = 60 * SECOND_US;
 /// The earliest arrival of a request that follows an event at once precedes that event by the kernel's timer tick.
 const ARRIVAL_TOLERANCE_US: u64 = 50 * MILLISECOND_US;
 const EXPIRY_INTERVAL_US: u64 = 5 * SECOND_US;
+
+/// For identities that stay in memory. It is several times as fast on short values as the trace's stable hash.
+fn hash_value(value: impl Hash) -> u64 {
+    foldhash::quality::FixedState::default().hash_one(value)
+}
 
 pub struct Checker {
     /// The entries above the watermark.

@@ -8,10 +8,10 @@ use foldhash::HashMap;
 use wildgate_trace::{Delivery, Node};
 
 use super::exchange::{End, Exchange};
+use super::hash_value;
 use super::report::{Description, MISSING_ENTRIES, OpenFact, Report};
 use super::{MILLISECOND_US, SECOND_US};
 use crate::FindingName;
-use crate::draw::hash_value;
 
 /// Of one idempotency key. A backoff that doubles from 10 ms and ignores `Retry-After` stays below it in one second.
 const KEY_REPEAT_COUNT: u32 = 8;
