@@ -76,6 +76,21 @@ impl NetworkOptions {
         self.read_source()?.create_scenario()
     }
 
+    /// As `create_scenario`, with other defaults for what neither an option nor the file sets.
+    pub fn create_scenario_with_defaults(
+        &self,
+        validator_count: u16,
+        beacon_mode: BeaconMode,
+    ) -> Result<Scenario> {
+        let mut source = self.read_source()?;
+        source.scenario.validators.get_or_insert(validator_count);
+        if self.beacon_mode.is_none() && !source.file.as_ref().is_some_and(|file| file.has_key("beacon_mode"))
+        {
+            source.scenario.beacon_mode = beacon_mode;
+        }
+        source.create_scenario()
+    }
+
     /// Fails if an option contradicts the `stored` scenario of the network in `data_dir`.
     pub(crate) fn check_resume(&self, stored: &Scenario, data_dir: &Path, is_copy: bool) -> Result<()> {
         let requested = match self.scenario {

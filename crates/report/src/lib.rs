@@ -7,6 +7,7 @@ mod behaviors;
 mod chart;
 mod dashboard;
 mod events;
+mod exploration;
 #[cfg(test)]
 mod fixtures;
 mod format;
@@ -22,6 +23,7 @@ mod spikes;
 mod test_diagnostics;
 
 pub use dashboard::{create_asset_router, describe_fault_types, render_snapshot};
+pub use exploration::{Exploration, ExploredFailure, FAILURES_FILE_NAME, FailureStatus};
 pub use format::is_forbidden_character;
 pub use gateway_proxy::forward_read;
 pub use request_log::{RequestLog, RequestRow, TracedTest};

@@ -6,6 +6,7 @@ mod bench;
 mod completions;
 mod down;
 mod draw;
+mod explore;
 mod export;
 mod fault;
 mod findings;
@@ -35,6 +36,8 @@ pub enum Command {
     Up(up::Arguments),
     /// Start a network, run a command against it, audit it and stop it
     Run(run::Arguments),
+    /// Search for faults under which a command fails, and shrink each failure to a scenario file
+    Explore(Box<explore::Arguments>),
     /// Show the network's state
     Status(status::Arguments),
     /// List the findings about the app so far; exit with 4 if one is proven
@@ -105,12 +108,13 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         return block_on(crate::init_process::run_as_init());
     }
     // The user's command must inherit the user's limit, so `run` raises it later.
-    if !matches!(command, Command::Run(_) | Command::Reap(_)) {
+    if !matches!(command, Command::Run(_) | Command::Explore(_) | Command::Reap(_)) {
         wildgate_node::raise_descriptor_limit()?;
     }
     match command {
         Command::Up(arguments) => block_on(up::run_up(arguments)),
         Command::Run(arguments) => block_on(run::run_with_network(arguments)),
+        Command::Explore(arguments) => block_on(explore::run_explore(*arguments)),
         Command::Status(arguments) => block_on(status::run_status(arguments)),
         Command::Findings(arguments) => block_on(findings::run_findings(arguments)),
         Command::Down(arguments) => block_on(down::run_down(arguments)),

@@ -1,6 +1,7 @@
 //! Renders a run as one HTML page, with no script and no external resource.
 
 mod app;
+mod exploration;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,6 +9,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use wildgate_control::timeline::{OutageCause, Sample};
 
 use self::app::{render_failed_tests, render_findings, render_selections};
+pub(crate) use self::exploration::render_exploration;
 use crate::behaviors::describe_behavior;
 use crate::chart::render_chart;
 use crate::dashboard::THEME_CSS;
@@ -272,6 +274,10 @@ fn render_body(report: &RunReport) -> Markup {
 }
 
 pub(crate) fn render_report(report: &RunReport) -> String {
+    render_page(&format!("Wildgate run {}: {}", report.verdict, report.reason), render_body(report))
+}
+
+fn render_page(title: &str, body: Markup) -> String {
     let page = html! {
         (DOCTYPE)
         html lang="en" {
@@ -279,10 +285,10 @@ pub(crate) fn render_report(report: &RunReport) -> String {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
                 meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'";
-                title { "Wildgate run " (report.verdict) ": " (report.reason) }
+                title { (title) }
                 style { (PreEscaped(THEME_CSS)) }
             }
-            body.report { (render_body(report)) }
+            body.report { (body) }
         }
     };
     escape_forbidden_characters(&page.0)

@@ -1,0 +1,166 @@
+//! What went wrong in a run, in a form that is equal for the runs with one probable cause.
+
+use std::collections::HashSet;
+use std::sync::LazyLock;
+
+use regex_lite::Regex;
+
+const MAX_MESSAGE_CHARACTERS: usize = 200;
+
+fn compile_pattern(pattern: &str) -> Regex {
+    Regex::new(pattern).expect("the tests use every pattern")
+}
+
+/// Values differ between tests and runs, so only a message's words identify its group.
+static VALUE_PATTERN: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(r#"\[.*\]|\{.*\}|'[^']*'|"[^"]*"|[0-9a-f-]{8,}|[+-]?\d[\d.]*"#));
+/// It must not match source code in a traceback, such as `timeout=5`.
+static TIMEOUT_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(
+        r"(?i)timed[ -]?out|time-?out ?(error|exception|expired|exceeded|of |after |waiting |[>(]\s*>?\d)|\btimeout:|\btimeout\s*$|deadline ?(has )?(exceeded|elapsed|passed)|(not|never|no) .*\b(within|in time)\b",
+    )
+});
+static EXCEPTION_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(
+        r"^(E\s+)?(Unhandled exception\. )?([\w.]*(Error|Exception|Failure)\b|thread .* panicked)|^E\s+assert ",
+    )
+});
+static ERROR_PATTERN: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"(?i)fail|error|expected|not ok"));
+
+/// In the order in which they explain a run best.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Group {
+    /// A promise of the network, by the name of its check.
+    BrokenPromise(String),
+    /// A proven finding, by its name.
+    Finding(String),
+    /// A failure message without its values.
+    Message(String),
+    ExitCode(i32),
+    /// A test has timed out, or the command has hung.
+    Timeout,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Failure {
+    pub group: Group,
+    /// One line, with the values of this run.
+    pub message: String,
+    /// The name in the JUnit file.
+    pub test: Option<String>,
+}
+
+fn remove_values(line: &str) -> String {
+    VALUE_PATTERN.replace_all(line, "_").into_owned()
+}
+
+impl Failure {
+    pub fn new(group: Group, message: impl Into<String>) -> Self {
+        Self { group, message: message.into(), test: None }
+    }
+
+    fn from_message(text: &str, test: Option<String>) -> Self {
+        let line = text.lines().map(str::trim).find(|line| !line.is_empty()).unwrap_or("the test failed");
+        let message: String =
+            line.chars().filter(|character| !character.is_control()).take(MAX_MESSAGE_CHARACTERS).collect();
+        let group = if TIMEOUT_PATTERN.is_match(line) {
+            Group::Timeout
+        } else {
+            Group::Message(remove_values(&message))
+        };
+        Self { group, message, test }
+    }
+}
+
+/// The failed tests, fastest first. A file that is not XML has none, as when its runner was killed.
+pub fn parse_junit(text: &str) -> Vec<Failure> {
+    let Ok(document) = roxmltree::Document::parse(text) else { return Vec::new() };
+    let mut failures = Vec::new();
+    for case in document.descendants().filter(|node| node.has_tag_name("testcase")) {
+        let Some(result) =
+            case.children().find(|node| node.has_tag_name("failure") || node.has_tag_name("error"))
+        else {
+            continue;
+        };
+        let message = result.attribute("message").or(result.text()).unwrap_or_default();
+        let duration_s: f64 = case.attribute("time").and_then(|time| time.parse().ok()).unwrap_or_default();
+        failures.push((duration_s, Failure::from_message(message, case.attribute("name").map(String::from))));
+    }
+    failures.sort_by(|left, right| left.0.total_cmp(&right.0));
+    failures.into_iter().map(|(_, failure)| failure).collect()
+}
+
+/// The lines that a passing run prints, which explain no failure.
+#[derive(Default)]
+pub struct KnownOutput(HashSet<String>);
+
+impl KnownOutput {
+    pub fn new(output: &str) -> Self {
+        Self(strip_ansi_escapes::strip_str(output).lines().map(|line| remove_values(line.trim())).collect())
+    }
+
+    /// The failure of a command without a JUnit file. One timeout among its errors makes it a timeout, since the others
+    /// may follow from that.
+    pub fn find_failure(&self, output: &str, exit_code: i32) -> Failure {
+        let output = strip_ansi_escapes::strip_str(output);
+        let lines = output.lines().map(str::trim).filter(|line| !self.0.contains(&remove_values(line)));
+        let lines = Vec::from_iter(lines);
+        let patterns = [&TIMEOUT_PATTERN, &EXCEPTION_PATTERN, &ERROR_PATTERN];
+        match patterns.into_iter().find_map(|pattern| lines.iter().find(|line| pattern.is_match(line))) {
+            Some(line) => Failure::from_message(line, None),
+            None => {
+                Failure::new(Group::ExitCode(exit_code), format!("the command exited with code {exit_code}"))
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timeouts_of_common_runners_are_recognized_and_source_code_is_not() {
+        for (line, is_timeout) in [
+            ("Error: Test timed out in 5000ms.", true),
+            ("Failed: Timeout (>5.0s) from pytest-timeout.", true),
+            ("Failed: Timeout >5.0s", true),
+            ("thrown: \"Exceeded timeout of 5000 ms for a test.", true),
+            ("System.TimeoutException: The operation has failed", true),
+            ("context deadline exceeded", true),
+            ("AssertionError: the display did not show 3 bets within 5 s", true),
+            ("draw = client.wait_for_draw(position, timeout_s=5)", false),
+            ("response = urlopen(request, timeout=2)", false),
+            ("AssertionError: expected 3 to be 2", false),
+        ] {
+            assert_eq!(Failure::from_message(line, None).group == Group::Timeout, is_timeout, "{line}");
+        }
+    }
+
+    #[test]
+    fn junit_failures_with_other_values_share_a_group() {
+        let failures = parse_junit(
+            r#"<testsuite><testcase name="passes"/>
+               <testcase name="slow" time="2"><failure message="expected [1, 1] to equal [1]&#10;details"/></testcase>
+               <testcase name="fast" time="0.5"><error>expected [2, 3, 3] to equal [2, 3]</error></testcase></testsuite>"#,
+        );
+        assert_eq!(
+            Vec::from_iter(failures.iter().map(|failure| failure.test.as_deref().unwrap())),
+            ["fast", "slow"]
+        );
+        assert_eq!(failures[0].group, failures[1].group);
+        assert_eq!(parse_junit("<testsuite><testcase"), []);
+    }
+
+    #[test]
+    fn output_is_explained_by_a_line_that_the_passing_run_lacks() {
+        let known = KnownOutput::new("\x1b[31mValueError: expected in test 1\x1b[0m\n0 failed");
+        let find_message = |output| known.find_failure(output, 3).message;
+        assert_eq!(
+            find_message("ValueError: expected in test 2\nFAIL table\nE   assert 2 == 1"),
+            "E   assert 2 == 1"
+        );
+        assert_eq!(find_message("FAIL table\n1 failed"), "FAIL table");
+        assert_eq!(find_message("1 failed"), "the command exited with code 3");
+    }
+}

@@ -1,0 +1,119 @@
+//! `wildgate explore`: runs an app's tests under many fault schedules, and shrinks each failure to a scenario file.
+//!
+//! 1. A run without faults gives the [`profile`] of the app's requests, and the CPU time of a run.
+//! 2. The [`search`] runs the [`directed`] schedules, which aim at those requests, and [`random`] ones.
+//! 3. Each group of failures is replayed and [shrunk](shrink), and gets a status.
+//!
+//! Every run is a child process `wildgate run`, so the scenario file of a failure repeats exactly what was run.
+
+mod directed;
+mod failure;
+mod options;
+mod output;
+mod profile;
+mod progress;
+mod random;
+mod runner;
+mod schedule;
+mod search;
+mod shrink;
+
+use std::ffi::OsString;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::LocalBoxFuture;
+use itertools::Itertools;
+use tokio::time::Instant;
+pub use tokio_util::sync::CancellationToken;
+use wildgate_control::Scenario;
+use wildgate_report::Exploration;
+
+pub use crate::options::ExploreOptions;
+use crate::profile::Profile;
+use crate::progress::Progress;
+pub use crate::runner::CommandFactory;
+use crate::runner::Runner;
+use crate::schedule::Schedule;
+
+const DEFAULT_TIME_LIMIT: Duration = Duration::from_secs(290);
+/// A slow suite gets the time of this many runs, if that is more.
+const MIN_DEFAULT_RUN_COUNT: u32 = 12;
+/// The part of the time limit after which the search ends. The rest is for shrinking.
+const SEARCH_SHARE: f64 = 0.6;
+
+/// Ends early, with what it has found, once `interruption` is cancelled. It leaves no process.
+#[inline(never)]
+pub fn explore_app(
+    options: ExploreOptions,
+    command: Vec<OsString>,
+    create_command: CommandFactory,
+    interruption: CancellationToken,
+) -> LocalBoxFuture<'static, Result<Exploration>> {
+    Box::pin(async move {
+        let scenario = options.create_scenario()?;
+        output::create_directory(&options.report_dir)?;
+        let runner = Runner::new(&options, scenario.clone(), command, create_command)?;
+        let exploration = run_steps(&options, &scenario, runner, &interruption).await?;
+        exploration.write_files(&options.report_dir)?;
+        Ok(exploration)
+    })
+}
+
+async fn run_steps(
+    options: &ExploreOptions,
+    scenario: &Scenario,
+    mut runner: Runner,
+    interruption: &CancellationToken,
+) -> Result<Exploration> {
+    let (start_time, progress) = (Instant::now(), Progress::new());
+    let no_faults = Schedule::new(scenario.get_seed(), []);
+    progress.print_line(format_args!("running without faults, with seed {}", no_faults.seed));
+    let baseline = runner.measure_baseline(&no_faults, interruption).await?;
+    ensure!(
+        runner.profile.count_requests() > 0,
+        "the command sent no request to the network; it must use WILDGATE_URL, or attach through an SDK"
+    );
+    let time_limit =
+        options.time_limit.unwrap_or(DEFAULT_TIME_LIMIT.max(MIN_DEFAULT_RUN_COUNT * baseline.duration));
+    progress.print_line(format_args!("{} in {:.1} s", runner.profile, baseline.duration.as_secs_f64()));
+    runner.select_job_count(options, &no_faults, &progress, interruption).await?;
+
+    let schedules = list_schedules(options, scenario, &runner.profile);
+    let schedule_count = schedules.len();
+    let search_end = start_time + time_limit.mul_f64(SEARCH_SHARE);
+    let mut results = search::run_schedules(&runner, schedules, search_end, &progress, interruption).await?;
+    let searched_count = results.len();
+    results.insert(0, baseline);
+    let groups = search::group_failures(results);
+    let shrunk =
+        shrink::shrink_groups(&runner, options, groups, start_time + time_limit, &progress, interruption);
+    let mut failures = shrunk.await?;
+    progress.finish();
+    failures.sort_by_key(|failure| failure.status);
+    let failures = output::write_failures(&runner, &options.report_dir, failures)?;
+    Ok(Exploration {
+        seed: no_faults.seed,
+        duration_ms: start_time.elapsed().as_millis() as u64,
+        schedule_count,
+        searched_count,
+        run_count: runner.get_run_count(),
+        is_interrupted: interruption.is_cancelled(),
+        failures,
+    })
+}
+
+/// The broad schedules come first. The others alternate, so that a time limit cuts each family alike.
+fn list_schedules(options: &ExploreOptions, scenario: &Scenario, profile: &Profile) -> Vec<Schedule> {
+    let seed = scenario.get_seed();
+    let create_schedule = |fault| Schedule::new(seed, [fault]);
+    let broad = directed::list_broad_faults(profile, scenario).into_iter().map(create_schedule);
+    let long = directed::list_long_faults(profile, options.long_delay).into_iter().map(create_schedule);
+    let aimed = directed::list_aimed_faults(profile).into_iter().map(create_schedule);
+    let random =
+        (1..=options.runs).map(|index| random::generate_schedule(seed, index, profile, scenario, options));
+    broad
+        .chain(long.interleave(aimed.interleave(random)))
+        .filter(|schedule| !schedule.faults.is_empty())
+        .collect()
+}

@@ -1,0 +1,91 @@
+//! The scenario file of each failure, and the reports of one run that has it.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use itertools::Itertools;
+use wildgate_report::{ExploredFailure, FAILURES_FILE_NAME};
+
+use crate::runner::{OUTPUT_FILE_NAME, Runner};
+use crate::shrink::ShrunkFailure;
+
+const RUN_FILE_NAMES: [&str; 4] = [OUTPUT_FILE_NAME, "report.html", "report.json", "trace.jsonl"];
+
+pub fn create_directory(directory: &Path) -> Result<()> {
+    std::fs::create_dir_all(directory)
+        .with_context(|| format!("cannot use --report-dir {}", directory.display()))
+}
+
+/// Removes the files of an earlier exploration's failures, and no others.
+fn remove_earlier_failures(directory: &Path) -> Result<()> {
+    let list: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(directory.join(FAILURES_FILE_NAME)).unwrap_or_default())
+            .unwrap_or_default();
+    for number in 1..=list["failures"].as_array().map_or(0, Vec::len) {
+        let run_directory = directory.join(format!("failure-{number}"));
+        wildgate_node::data_dir::remove_file(&run_directory.with_extension("toml"))?;
+        RUN_FILE_NAMES
+            .iter()
+            .try_for_each(|name| wildgate_node::data_dir::remove_file(&run_directory.join(name)))?;
+        wildgate_node::data_dir::remove_empty_directory(&run_directory)?;
+    }
+    Ok(())
+}
+
+pub fn write_failures(
+    runner: &Runner,
+    directory: &Path,
+    failures: Vec<ShrunkFailure>,
+) -> Result<Vec<ExploredFailure>> {
+    create_directory(directory)?;
+    remove_earlier_failures(directory)?;
+    let write_numbered = |(failure, number): (ShrunkFailure, usize)| {
+        write_failure(runner, directory, &format!("failure-{number}"), failure)
+            .with_context(|| format!("cannot write failure-{number} in {}", directory.display()))
+    };
+    failures.into_iter().zip(1..).map(write_numbered).collect()
+}
+
+fn write_failure(
+    runner: &Runner,
+    directory: &Path,
+    name: &str,
+    shrunk: ShrunkFailure,
+) -> Result<ExploredFailure> {
+    let (result, scenario_file) = (&shrunk.result, format!("{name}.toml"));
+    let scenario_path = directory.join(&scenario_file);
+    let mut words =
+        ["wildgate", "run", "--scenario", &scenario_path.to_string_lossy(), "--fail-on-findings", "--"]
+            .map(String::from)
+            .to_vec();
+    let test_command = runner.build_test_command(Path::new("tests.xml"), shrunk.test.as_deref());
+    words.extend(test_command.iter().map(|word| word.to_string_lossy().into_owned()));
+    let main_failure = result.find_failure(&shrunk.group).context("the run lacks its own failure")?;
+    let other_failures = result.failures.iter().filter(|failure| failure.group != shrunk.group);
+    let failure = ExploredFailure {
+        status: shrunk.status,
+        message: main_failure.message.clone(),
+        other_messages: other_failures
+            .dedup_by(|left, right| left.group == right.group)
+            .map(|failure| failure.message.clone())
+            .collect(),
+        tests: result.failures.iter().filter_map(|failure| failure.test.clone()).collect(),
+        faults: result.schedule.describe_faults()?,
+        initial_fault_count: shrunk.initial_fault_count,
+        search_run_count: shrunk.search_run_count,
+        replay_count: shrunk.replay_count,
+        failed_replay_count: shrunk.failed_replay_count,
+        scenario_file,
+        run_directory: name.to_owned(),
+        repeat_command: shlex::try_join(words.iter().map(String::as_str))?,
+    };
+    // A line break or a control character would end the comment.
+    let comments = [&failure.message, &failure.describe_replays(), &failure.repeat_command]
+        .map(|text| format!("# {}\n", text.replace(char::is_control, " ")));
+    std::fs::write(scenario_path, comments.concat() + &result.schedule.format_scenario(&runner.scenario)?)?;
+    std::fs::create_dir_all(directory.join(name))?;
+    for file_name in RUN_FILE_NAMES {
+        std::fs::copy(result.directory.path().join(file_name), directory.join(name).join(file_name))?;
+    }
+    Ok(failure)
+}

@@ -1,0 +1,145 @@
+//! What an app sends without faults, from the trace of that run.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use wildgate_trace::{Event, Node, Request};
+
+/// Further kinds and clients get no fault of their own.
+const MAX_NAME_COUNT: usize = 16;
+
+#[derive(Debug, Default)]
+pub struct KindProfile {
+    pub write_count: u64,
+    pub has_draw: bool,
+    /// The writes on each record key.
+    key_counts: BTreeMap<Option<String>, u64>,
+}
+
+impl KindProfile {
+    pub fn get_max_count_per_key(&self) -> u64 {
+        self.key_counts.values().copied().max().unwrap_or(0)
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Profile {
+    pub kinds: BTreeMap<String, KindProfile>,
+    /// The values of `Wildgate-Client`.
+    pub clients: BTreeSet<String>,
+    pub write_count: u64,
+    /// The reads of a gateway, without streams.
+    pub read_count: u64,
+    pub stream_count: u64,
+    pub reads_heights_or_rounds: bool,
+    pub validator_request_count: u64,
+    pub operator_request_count: u64,
+}
+
+impl Profile {
+    pub fn add_event(&mut self, node: Node, event: &Event) {
+        let Event::Request(request) = event else { return };
+        match node {
+            Node::Gateway(_) => self.add_gateway_request(request),
+            Node::Validator(_) => self.validator_request_count += 1,
+            Node::Operator(_) => self.operator_request_count += 1,
+            Node::Supervisor => {}
+        }
+    }
+
+    fn add_gateway_request(&mut self, request: &Request) {
+        if self.clients.len() < MAX_NAME_COUNT {
+            self.clients.extend(request.client.as_deref().map(String::from));
+        }
+        let Some(write) = &request.write else {
+            let has_prefix = |prefix| request.target.starts_with(prefix);
+            self.reads_heights_or_rounds |= has_prefix("/v1/heights") || has_prefix("/drand");
+            *(if has_prefix("/v1/records/stream") {
+                &mut self.stream_count
+            } else {
+                &mut self.read_count
+            }) += 1;
+            return;
+        };
+        if write.is_waiting {
+            return;
+        }
+        self.write_count += 1;
+        let (mut seen_kinds, mut seen_labels) = (BTreeSet::new(), BTreeSet::new());
+        for record in &write.records {
+            if self.kinds.len() == MAX_NAME_COUNT && !self.kinds.contains_key(record.kind.as_str()) {
+                continue;
+            }
+            let kind = self.kinds.entry(record.kind.to_string()).or_default();
+            kind.has_draw |= record.draw.is_some();
+            kind.write_count += u64::from(seen_kinds.insert(&record.kind));
+            *kind.key_counts.entry(record.key.as_deref().map(String::from)).or_default() +=
+                u64::from(seen_labels.insert((&record.kind, &record.key)));
+        }
+    }
+
+    pub fn count_requests(&self) -> u64 {
+        self.write_count
+            + self.read_count
+            + self.stream_count
+            + self.validator_request_count
+            + self.operator_request_count
+    }
+
+    pub fn count_draws(&self) -> u64 {
+        self.kinds.values().filter(|kind| kind.has_draw).map(|kind| kind.write_count).sum()
+    }
+
+    pub fn count_keys(&self) -> u64 {
+        self.kinds.values().flat_map(|kind| kind.key_counts.keys()).collect::<BTreeSet<_>>().len() as u64
+    }
+
+    /// An upper bound of the writes on one key, and so of the events of its stream.
+    pub fn count_writes_per_key(&self) -> u64 {
+        self.kinds.values().map(KindProfile::get_max_count_per_key).sum()
+    }
+}
+
+impl fmt::Display for Profile {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { write_count, read_count, stream_count, .. } = self;
+        let (kind_count, draw_count) = (self.kinds.len(), self.count_draws());
+        write!(
+            formatter,
+            "passed with writes={write_count} kinds={kind_count} draws={draw_count} reads={read_count} streams={stream_count}"
+        )
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use wildgate_trace::{RecordSummary, Write};
+
+    use super::*;
+
+    /// Two tables with three bets and a spin each, one read and one stream.
+    pub fn create_profile() -> Profile {
+        let mut profile = Profile::default();
+        let mut add_request = |request| profile.add_event(Node::Gateway(0), &Event::Request(request));
+        for key in ["a", "b"] {
+            for kind in ["bet", "bet", "bet", "spin"] {
+                let draw = (kind == "spin").then(Box::default);
+                let record =
+                    RecordSummary { kind: kind.into(), key: Some(key.into()), draw, ..Default::default() };
+                let write = Write { records: vec![record; 2], ..Write::default() };
+                add_request(Request { write: Some(write), client: Some(key.into()), ..Request::default() });
+            }
+        }
+        for target in ["/v1/records?key=a", "/v1/records/stream"] {
+            add_request(Request { target: target.into(), ..Request::default() });
+        }
+        profile
+    }
+
+    #[test]
+    fn write_counts_once_for_each_kind_and_key() {
+        let profile = create_profile();
+        assert_eq!(profile.to_string(), "passed with writes=8 kinds=2 draws=2 reads=1 streams=1");
+        assert_eq!((profile.kinds["bet"].get_max_count_per_key(), profile.count_keys()), (3, 2));
+    }
+}

@@ -1,0 +1,155 @@
+//! The seed and the faults of one run, and what they may cost the app.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use wildgate_control::{Fault, FaultFields, FaultType, Scenario, TimeSpan};
+
+use crate::profile::Profile;
+
+/// What an app may take to react to one failed request.
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// From this delay on, a correct app can exceed the timeout of its test.
+const MIN_LONG_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Schedule {
+    pub seed: u64,
+    pub faults: Vec<FaultFields>,
+}
+
+/// Joins the fields of JSON objects. The fault is optional if it selects requests.
+pub fn create_fault<const N: usize>(parts: [&Value; N]) -> FaultFields {
+    let fields = parts.into_iter().filter_map(Value::as_object).flatten();
+    let fields = Value::Object(fields.map(|(name, value)| (name.clone(), value.clone())).collect());
+    let fault: FaultFields = serde_json::from_value(fields).expect("a test parses every generated fault");
+    FaultFields { optional: fault.fault_type.list_fields().contains(&"optional").then_some(true), ..fault }
+}
+
+/// How long `fault` delays one request or stream.
+pub fn get_delay(fault: &FaultFields) -> Duration {
+    let spans = [fault.delay, fault.retry_window, fault.retry_after, fault.duration];
+    spans.into_iter().flatten().max().map_or(Duration::ZERO, TimeSpan::to_duration)
+}
+
+fn is_free(fault: &FaultFields) -> bool {
+    matches!(fault.fault_type, FaultType::ShortenPage | FaultType::SplitEvent | FaultType::LeakRound)
+}
+
+/// An upper bound of the requests that `fault` selects.
+fn estimate_selection_count(fault: &FaultFields, profile: &Profile) -> u32 {
+    let kind_count = fault.once_per_kind.map(|_| profile.kinds.len() as u64);
+    let count = fault.count.into_iter().chain(kind_count).min();
+    let count = match (fault.optional, fault.per_key) {
+        (None, _) => 1,
+        (_, None) => count.unwrap_or(u64::MAX),
+        (_, Some(_)) => {
+            count.unwrap_or(u64::MAX).saturating_mul(profile.count_keys() + profile.stream_count + 1)
+        }
+    };
+    count.min(profile.count_requests()).try_into().unwrap_or(u32::MAX)
+}
+
+impl Schedule {
+    pub fn new(seed: u64, faults: impl IntoIterator<Item = FaultFields>) -> Self {
+        Self { seed, faults: faults.into_iter().collect() }
+    }
+
+    pub fn get_max_delay(&self) -> Duration {
+        self.faults.iter().map(get_delay).max().unwrap_or_default()
+    }
+
+    pub fn has_long_delay(&self) -> bool {
+        self.get_max_delay() >= MIN_LONG_DELAY
+    }
+
+    /// Whether the faults cost a correct app so little time that they cannot explain a test's timeout.
+    pub fn is_mild(&self) -> bool {
+        let costly_faults = Vec::from_iter(self.faults.iter().filter(|fault| !is_free(fault)));
+        !self.has_long_delay()
+            && costly_faults.len() <= 2
+            && costly_faults.iter().all(|fault| fault.count == Some(1) && fault.once_per_kind.is_none())
+    }
+
+    /// An upper bound of what the faults add to a run in which every selected request costs `delay` and `backoff`.
+    fn estimate_added_time(&self, profile: &Profile, backoff: Duration) -> Duration {
+        let estimate =
+            |fault| (get_delay(fault) + backoff).saturating_mul(estimate_selection_count(fault, profile));
+        self.faults.iter().map(estimate).sum()
+    }
+
+    /// The time for which the faults themselves may keep the app waiting.
+    pub fn estimate_wait(&self, profile: &Profile) -> Duration {
+        self.estimate_added_time(profile, Duration::ZERO)
+    }
+
+    pub fn estimate_max_added_time(&self, profile: &Profile) -> Duration {
+        self.estimate_added_time(profile, MAX_BACKOFF)
+    }
+
+    /// Lower is simpler.
+    pub fn rank_complexity(&self) -> (usize, Duration) {
+        (self.faults.len(), self.get_max_delay())
+    }
+
+    pub fn describe_faults(&self) -> Result<Vec<String>> {
+        self.faults.iter().map(|fields| Ok(Fault::try_from(fields.clone())?.describe_effect())).collect()
+    }
+
+    /// A scenario file with these faults before those of `base`, and without the keys that have their default value.
+    pub fn format_scenario(&self, base: &Scenario) -> Result<String> {
+        let (mut keys, defaults) = (json!(base), json!(Scenario::default()));
+        let keys = keys.as_object_mut().expect("a scenario is a table");
+        keys.retain(|name, value| !["seed", "faults"].contains(&name.as_str()) && defaults[name] != *value);
+        keys.values_mut()
+            .filter_map(Value::as_object_mut)
+            .for_each(|table| table.retain(|_, value| !value.is_null()));
+        #[derive(serde::Serialize)]
+        struct Faults {
+            #[serde(skip_serializing_if = "Vec::is_empty")]
+            faults: Vec<FaultFields>,
+        }
+        let faults =
+            self.faults.iter().cloned().chain(base.faults.iter().cloned().map(FaultFields::from)).collect();
+        // A seed can exceed the range of a `toml::Value`.
+        Ok(format!(
+            "seed = {}\n{}\n{}",
+            self.seed,
+            toml::to_string(keys)?,
+            toml::to_string(&Faults { faults })?
+        ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scenario_file_has_the_base_settings_and_both_lists_of_faults() {
+        let text = "validators = 7\n[tuning]\nblock_interval = '20ms'\n[findings]\nignore_kinds = ['ping']\n\
+                    [[faults]]\ntype = 'beacon_stall'";
+        let base: Scenario = toml::from_str(text).unwrap();
+        let fault = create_fault([&json!({"type": "lose_response", "kind": "a\"\n", "count": 1})]);
+        let mut expected = Scenario { seed: Some(u64::MAX), ..base.clone() };
+        expected.faults.insert(0, fault.clone().try_into().unwrap());
+        let text = Schedule::new(u64::MAX, [fault]).format_scenario(&base).unwrap();
+        assert_eq!(toml::from_str::<Scenario>(&text).unwrap(), expected);
+        assert!(!text.contains("allowed_hosts"), "{text}");
+    }
+
+    #[test]
+    fn only_single_short_faults_are_mild() {
+        for (fields, is_mild) in [
+            (json!({"type": "break_stream", "count": 1, "per_key": true}), true),
+            (json!({"type": "split_event"}), true),
+            (json!({"type": "break_stream", "count": 3}), false),
+            (json!({"type": "lose_response", "once_per_kind": true}), false),
+            (json!({"type": "hold_write", "count": 1, "delay": "1s"}), false),
+            (json!({"type": "refuse_write", "count": 1, "retry_after": "1s"}), false),
+        ] {
+            assert_eq!(Schedule::new(0, [create_fault([&fields])]).is_mild(), is_mild, "{fields}");
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Runs the schedules until a deadline, and groups their failures.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::failure::Group;
+use crate::progress::Progress;
+use crate::runner::{RunOptions, RunResult, Runner};
+use crate::schedule::Schedule;
+
+/// The runs that have one failure.
+pub struct FailureGroup {
+    pub group: Group,
+    /// The one with the simplest schedule.
+    pub result: RunResult,
+    pub run_count: usize,
+}
+
+/// Completes `future`, whose token is cancelled at `deadline` or with `interruption`.
+pub async fn run_until<T>(
+    deadline: Instant,
+    interruption: &CancellationToken,
+    create_future: impl AsyncFnOnce(&CancellationToken) -> T,
+) -> T {
+    let stop = interruption.child_token();
+    let cancel_at_deadline = async {
+        tokio::time::sleep_until(deadline).await;
+        stop.cancel();
+        std::future::pending().await
+    };
+    tokio::select! {
+        result = create_future(&stop) => result,
+        result = cancel_at_deadline => result,
+    }
+}
+
+/// Starts the schedules in their order. Returns the runs that have ended by `deadline`.
+pub async fn run_schedules(
+    runner: &Runner,
+    schedules: Vec<Schedule>,
+    deadline: Instant,
+    progress: &Progress,
+    interruption: &CancellationToken,
+) -> Result<Vec<RunResult>> {
+    progress.start_step("schedules to search", schedules.len());
+    run_until(deadline, interruption, async |stop| {
+        let runs =
+            schedules.iter().map(|schedule| runner.run_schedule(schedule, RunOptions::default(), stop));
+        let (mut runs, mut results) = (FuturesUnordered::from_iter(runs), Vec::new());
+        let mut seen_groups = BTreeSet::new();
+        while let Some(result) = runs.next().await {
+            // The other runs must end their processes before the error is returned.
+            let Some(result) = result.inspect_err(|_| stop.cancel()).transpose() else { continue };
+            for failure in result.iter().flat_map(|result| &result.failures) {
+                if seen_groups.insert(failure.group.clone()) {
+                    progress.print_line(format_args!("a run failed: {}", failure.message));
+                }
+            }
+            progress.advance_step();
+            results.push(result);
+        }
+        results.into_iter().collect()
+    })
+    .await
+}
+
+/// In the order of `Group`. Each type of fault has its own group of timeouts, since a timeout's message tells no cause.
+pub fn group_failures(results: Vec<RunResult>) -> Vec<FailureGroup> {
+    let mut groups = BTreeMap::<_, FailureGroup>::new();
+    for result in results {
+        for group in BTreeSet::from_iter(result.failures.iter().map(|failure| &failure.group)) {
+            let fault_type = match &result.schedule.faults[..] {
+                [fault] if *group == Group::Timeout && !result.schedule.has_long_delay() => {
+                    Some(fault.fault_type.to_string())
+                }
+                _ => None,
+            };
+            let new_group = || FailureGroup { group: group.clone(), result: result.clone(), run_count: 0 };
+            let entry = groups.entry((group.clone(), fault_type)).or_insert_with(new_group);
+            entry.run_count += 1;
+            if result.schedule.rank_complexity() < entry.result.schedule.rank_complexity() {
+                entry.result = result.clone();
+            }
+        }
+    }
+    groups.into_values().collect()
+}

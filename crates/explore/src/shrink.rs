@@ -1,0 +1,264 @@
+//! Replays a failure, simplifies its schedule while it still fails, and decides whether the app is at fault.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::join_all;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+use wildgate_control::{FaultFields, TimeSpan};
+use wildgate_report::FailureStatus;
+
+use crate::ExploreOptions;
+use crate::failure::Group;
+use crate::profile::Profile;
+use crate::progress::Progress;
+use crate::runner::{RunOptions, RunResult, Runner};
+use crate::schedule::Schedule;
+use crate::search::{FailureGroup, run_until};
+
+const CONFIRMATION_COUNT: usize = 3;
+const FINAL_REPLAY_COUNT: usize = 5;
+/// A long delay is not shortened to less, because it would soon be at the threshold of the app's timeout.
+const MIN_SHORTENED_DELAY: Duration = Duration::from_secs(1);
+
+pub struct ShrunkFailure {
+    pub status: FailureStatus,
+    pub group: Group,
+    /// A run of the simplest schedule that has failed.
+    pub result: RunResult,
+    /// The test that the replays have selected.
+    pub test: Option<String>,
+    pub search_run_count: usize,
+    pub initial_fault_count: usize,
+    /// Of the schedule of `result`.
+    pub replay_count: usize,
+    pub failed_replay_count: usize,
+}
+
+impl ShrunkFailure {
+    fn new(FailureGroup { group, result, run_count }: FailureGroup) -> Self {
+        let is_timeout = group == Group::Timeout;
+        Self {
+            status: if is_timeout { FailureStatus::Timeout } else { FailureStatus::NotReplayed },
+            initial_fault_count: result.schedule.faults.len(),
+            group,
+            result,
+            test: None,
+            search_run_count: run_count,
+            replay_count: 0,
+            failed_replay_count: 0,
+        }
+    }
+
+    /// Whether the scenario of this failure also gives `other`.
+    fn explains(&self, other: &Self) -> bool {
+        let (faults, other_faults) = (&self.result.schedule.faults, &other.result.schedule.faults);
+        let is_same_cause = other.group != Group::Timeout
+            || faults
+                .iter()
+                .map(|fault| fault.fault_type)
+                .eq(other_faults.iter().map(|fault| fault.fault_type));
+        self.status == FailureStatus::Reproduced
+            && is_same_cause
+            && self.result.find_failure(&other.group).is_some()
+    }
+}
+
+/// Shrinks one group of each failed run side by side, and then those that the results do not explain.
+pub async fn shrink_groups(
+    runner: &Runner,
+    options: &ExploreOptions,
+    groups: Vec<FailureGroup>,
+    deadline: Instant,
+    progress: &Progress,
+    interruption: &CancellationToken,
+) -> Result<Vec<ShrunkFailure>> {
+    // A correct app may exceed its test's timeout under a long delay, so that is only listed.
+    let is_explained =
+        |failure: &ShrunkFailure| failure.group == Group::Timeout && failure.result.schedule.has_long_delay();
+    let (mut failures, mut pending): (Vec<_>, Vec<_>) =
+        groups.into_iter().map(ShrunkFailure::new).partition(is_explained);
+    let mut remaining_count = options.max_shrinks;
+    while !pending.is_empty()
+        && remaining_count > 0
+        && Instant::now() < deadline
+        && !interruption.is_cancelled()
+    {
+        let mut selected = Vec::<ShrunkFailure>::new();
+        for failure in std::mem::take(&mut pending) {
+            let is_new = selected.iter().all(|other| other.result.schedule != failure.result.schedule);
+            (if is_new && selected.len() < remaining_count { &mut selected } else { &mut pending })
+                .push(failure);
+        }
+        remaining_count -= selected.len();
+        progress.start_step("failures to replay and shrink", selected.len());
+        let results = run_until(deadline, interruption, async |stop| {
+            join_all(selected.iter_mut().map(async |failure| {
+                let result = Shrinker { runner, stop, failure }.shrink_failure().await;
+                progress.advance_step();
+                result
+            }))
+            .await
+        });
+        results.await.into_iter().try_for_each(|result| result.map(drop))?;
+        for failure in selected {
+            let is_same = |other: &ShrunkFailure| {
+                other.explains(&failure) && other.result.schedule == failure.result.schedule
+            };
+            if !failures.iter().any(is_same) {
+                pending.retain(|other| !failure.explains(other));
+                failures.push(failure);
+            }
+        }
+    }
+    failures.extend(pending);
+    Ok(failures)
+}
+
+struct Shrinker<'a> {
+    runner: &'a Runner,
+    stop: &'a CancellationToken,
+    failure: &'a mut ShrunkFailure,
+}
+
+/// Returns `Ok(None)` from the enclosing function if the runs were stopped.
+macro_rules! finish_runs {
+    ($future:expr) => {
+        match $future.await? {
+            Some(value) => value,
+            None => return Ok(None),
+        }
+    };
+}
+
+impl Shrinker<'_> {
+    /// `None` if it was stopped. `failure` is then as far as it has got.
+    async fn shrink_failure(mut self) -> Result<Option<()>> {
+        let failures = &self.failure.result.failures;
+        let failure = self.failure.result.find_failure(&self.failure.group);
+        let test = failure.into_iter().chain(failures).find_map(|failure| failure.test.clone());
+        self.failure.test = test.filter(|_| self.runner.can_select_test());
+        finish_runs!(self.replay_schedule(CONFIRMATION_COUNT));
+        if self.failure.failed_replay_count == 0 && self.failure.test.take().is_some() {
+            self.failure.replay_count = 0;
+            finish_runs!(self.replay_schedule(CONFIRMATION_COUNT));
+        }
+        let is_timeout = self.failure.group == Group::Timeout;
+        if !is_timeout {
+            let is_reproduced = self.failure.failed_replay_count > 0;
+            self.failure.status =
+                if is_reproduced { FailureStatus::Reproduced } else { FailureStatus::NotReproduced };
+        }
+        if self.failure.failed_replay_count == 0 {
+            return Ok(Some(()));
+        }
+        let mut tested = Vec::new();
+        while finish_runs!(self.simplify_schedule(&mut tested)) {}
+        finish_runs!(self.replay_schedule(FINAL_REPLAY_COUNT - self.failure.replay_count));
+        if is_timeout && finish_runs!(self.is_timeout_caused_by_app()) {
+            self.failure.status = FailureStatus::Reproduced;
+        }
+        Ok(Some(()))
+    }
+
+    /// The runs of `schedules` that have the failure.
+    async fn find_failed_runs(
+        &self,
+        schedules: Vec<&Schedule>,
+        is_alone: bool,
+    ) -> Result<Option<Vec<RunResult>>> {
+        let options = RunOptions { test: self.failure.test.as_deref(), is_alone };
+        let mut results = finish_runs!(self.runner.run_schedules(schedules, options, self.stop));
+        results.retain(|result| result.find_failure(&self.failure.group).is_some());
+        Ok(Some(results))
+    }
+
+    async fn replay_schedule(&mut self, count: usize) -> Result<Option<()>> {
+        let failed_runs =
+            finish_runs!(self.find_failed_runs(vec![&self.failure.result.schedule; count], false));
+        self.failure.replay_count += count;
+        self.failure.failed_replay_count += failed_runs.len();
+        Ok(Some(()))
+    }
+
+    /// Takes the first simpler schedule that fails about as often as the present one. Returns whether there was one.
+    async fn simplify_schedule(&mut self, tested: &mut Vec<Schedule>) -> Result<Option<bool>> {
+        let is_reliable = self.failure.failed_replay_count == self.failure.replay_count;
+        for mut candidates in list_simplifications(&self.failure.result.schedule, &self.runner.profile) {
+            candidates.retain(|candidate| !tested.contains(candidate));
+            tested.extend(candidates.iter().cloned());
+            for result in finish_runs!(self.find_failed_runs(candidates.iter().collect(), false)) {
+                // The first run was selected for its failure, so only the others measure the rate.
+                let replay_count = CONFIRMATION_COUNT - 1;
+                let failed_count =
+                    finish_runs!(self.find_failed_runs(vec![&result.schedule; replay_count], false)).len();
+                if failed_count == replay_count || (!is_reliable && failed_count > 0) {
+                    (self.failure.result, self.failure.replay_count) = (result, replay_count);
+                    self.failure.failed_replay_count = failed_count;
+                    return Ok(Some(true));
+                }
+            }
+        }
+        Ok(Some(false))
+    }
+
+    /// The machine's load and the faults' own delays must both be ruled out.
+    async fn is_timeout_caused_by_app(&self) -> Result<Option<bool>> {
+        let schedule = &self.failure.result.schedule;
+        if !schedule.is_mild()
+            || schedule.faults.is_empty()
+            || self.failure.failed_replay_count + 1 < self.failure.replay_count
+        {
+            return Ok(Some(false));
+        }
+        let no_faults = Schedule::new(schedule.seed, []);
+        let failed_runs = finish_runs!(self.find_failed_runs(vec![schedule, &no_faults], true));
+        Ok(Some(matches!(&failed_runs[..], [result] if result.schedule == *schedule)))
+    }
+}
+
+/// Lists of simpler schedules. A list is tried only if none of the earlier ones has a schedule that fails.
+fn list_simplifications(schedule: &Schedule, profile: &Profile) -> Vec<Vec<Schedule>> {
+    let (seed, faults) = (schedule.seed, &schedule.faults);
+    let replace_fault = |index: usize, replacement: Option<FaultFields>| {
+        Schedule::new(
+            seed,
+            faults[..index].iter().cloned().chain(replacement).chain(faults[index + 1..].iter().cloned()),
+        )
+    };
+    let single_faults =
+        faults.iter().filter(|_| faults.len() > 2).map(|fault| Schedule::new(seed, [fault.clone()]));
+    let removals = (0..faults.len()).map(|index| replace_fault(index, None));
+    let edits = faults.iter().enumerate().flat_map(|(index, fault)| {
+        simplify_fault(fault, profile).into_iter().map(move |simpler| replace_fault(index, Some(simpler)))
+    });
+    match faults.len() {
+        1 => vec![removals.chain(edits).collect()],
+        _ => vec![single_faults.collect(), removals.collect(), edits.collect()],
+    }
+}
+
+fn simplify_fault(fault: &FaultFields, profile: &Profile) -> Vec<FaultFields> {
+    if fault.once_per_kind.is_some() {
+        let can_match = |kind: &&crate::profile::KindProfile| kind.write_count > fault.skip.unwrap_or(0);
+        let kinds =
+            profile.kinds.iter().filter(|(_, kind)| can_match(kind)).map(|(name, _)| Some(name.clone()));
+        return kinds
+            .map(|kind| FaultFields { kind, once_per_kind: None, count: Some(1), ..fault.clone() })
+            .collect();
+    }
+    let shorten_span = |span: Option<TimeSpan>| {
+        span.map(|span| span.to_duration() / 3)
+            .filter(|delay| *delay >= MIN_SHORTENED_DELAY)
+            .map(TimeSpan::from)
+    };
+    let candidates = [
+        fault.count.filter(|count| *count > 1).map(|_| FaultFields { count: Some(1), ..fault.clone() }),
+        fault.skip.filter(|skip| *skip > 0).map(|_| FaultFields { skip: None, ..fault.clone() }),
+        shorten_span(fault.delay).map(|delay| FaultFields { delay: Some(delay), ..fault.clone() }),
+        shorten_span(fault.retry_window)
+            .map(|window| FaultFields { retry_window: Some(window), ..fault.clone() }),
+    ];
+    candidates.into_iter().flatten().collect()
+}

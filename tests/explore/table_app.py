@@ -1,0 +1,67 @@
+"""A test of a small app without an SDK: `table_app.py [DEFECT]`. It places three bets, and reads them back."""
+
+import http.client
+import json
+import os
+import signal
+import sys
+import time
+import urllib.error
+import urllib.request
+import uuid
+from collections.abc import Callable
+from typing import Any
+
+DEFECT = sys.argv[1] if len(sys.argv) > 1 else ""
+TEST_TIMEOUT_S = 5
+# It is in the failure's message, and must stay text in the reports.
+TABLE_KEY = "<b>table</b>"
+
+
+def send_request(path: str, body: object = None, idempotency_key: str = "", timeout_s: float = 60) -> Any:
+    headers = {"Idempotency-Key": idempotency_key} if body else {}
+    request = urllib.request.Request(os.environ["WILDGATE_URL"] + path, body and json.dumps(body).encode(), headers)  # type: ignore[arg-type]
+    with urllib.request.urlopen(request, timeout=timeout_s) as response:
+        return json.load(response)
+
+
+def retry_request(send_attempt: Callable[[], Any]) -> Any:
+    while True:
+        try:
+            return send_attempt()
+        except urllib.error.HTTPError as error:
+            if DEFECT == "hang_after_refused_read" and "from=" in error.url:
+                signal.pause()
+            time.sleep(max(0.05, int(error.headers.get("Retry-After", 0))))
+        except (OSError, http.client.HTTPException):
+            time.sleep(0.05)
+
+
+def place_bet(amount: int) -> None:
+    body, idempotency_key = {"records": [{"kind": "bet", "key": TABLE_KEY, "data": amount}]}, uuid.uuid4().hex
+
+    def send_attempt() -> Any:
+        nonlocal idempotency_key
+        if DEFECT == "new_key_for_third_bet" and amount == 3:
+            idempotency_key = uuid.uuid4().hex
+        try:
+            return send_request("/v1/records", body, idempotency_key, 1 if DEFECT == "new_key_after_timeout" else 60)
+        except TimeoutError:
+            idempotency_key = uuid.uuid4().hex
+            raise
+
+    retry_request(send_attempt)
+
+
+def read_amounts() -> list[int]:
+    amounts: list[int] = []
+    while records := retry_request(lambda: send_request(f"/v1/records?from={len(amounts)}"))["records"]:
+        amounts.extend(record["data"] for record in records)
+    return amounts
+
+
+signal.signal(signal.SIGALRM, lambda *_: sys.exit(f"the test timed out after {TEST_TIMEOUT_S} s"))
+signal.alarm(TEST_TIMEOUT_S)
+for amount in (1, 2, 3):
+    place_bet(amount)
+assert (amounts := read_amounts()) == [1, 2, 3], f"{TABLE_KEY} has {amounts}"
