@@ -8,6 +8,7 @@ use wildgate_node::data_dir::{DataDir, is_present, read_versioned_json};
 use wildgate_node::{AddressBook, NodeAddresses};
 use wildgate_types::{Behavior, Digest, Peer};
 
+use crate::lease::{LeaseState, observe_lease};
 use crate::machine_dir::is_client_dir;
 use crate::role::Role;
 
@@ -94,9 +95,10 @@ impl NetworkDescriptor {
         let problem = format!("the network in {} is not running", data_dir.display());
         ensure!(descriptor.supervisor_pid.is_some(), "{problem}; start it with `wildgate up`");
         let inode = directory.read_inode()?.to_string();
+        let is_same_mount = descriptor.directory_inode.as_ref().is_none_or(|stored| *stored == inode)
+            && !descriptor.is_from_other_device(&directory)?;
         ensure!(
-            descriptor.directory_inode.as_ref().is_none_or(|stored| *stored == inode)
-                && !descriptor.is_from_other_device(&directory)?,
+            is_same_mount || observe_lease(&directory)? == LeaseState::Renewed,
             "{problem}: it is a copy of the directory of a running network; start it with `wildgate up`"
         );
         Ok(descriptor)

@@ -15,6 +15,7 @@ pub mod history;
 mod init;
 mod input;
 pub mod launcher;
+mod lease;
 pub mod lock;
 mod machine_dir;
 pub mod network_copy;

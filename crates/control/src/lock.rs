@@ -4,6 +4,8 @@
 //! network is left, even after its supervisor was killed. The supervisor also holds a POSIX record lock on
 //! `supervisor.pid`, through which the kernel gives its pid in the PID namespace of whoever asks. A shared
 //! lock on the directory itself shows a supervisor that is still stopping after both files were removed.
+//!
+//! All that holds only where the locks are shared, so each answer here also consults the `lease`.
 
 use std::fs::{File, TryLockError};
 use std::io::{self, Write};
@@ -21,6 +23,8 @@ use wildgate_node::data_dir::{
 
 use crate::control_client::ControlClient;
 use crate::descriptor::NetworkDescriptor;
+pub use crate::lease::release_lease;
+use crate::lease::{Lease, LeaseState, observe_lease};
 use crate::machine_dir::{find_local_machine, is_client_dir};
 use crate::open_file::OpenFile;
 use crate::settings::Settings;
@@ -46,6 +50,7 @@ pub struct DirectoryLock {
     lock_file: OpenFile,
     /// The process must not open this file again, which would release its record lock.
     pid_file: Option<OpenFile>,
+    lease: &'static Lease,
     _directory: File,
 }
 
@@ -70,10 +75,15 @@ impl DirectoryLock {
         std::iter::once(&self.lock_file).chain(&self.pid_file)
     }
 
-    /// Whether either file was removed or replaced. After that the supervisor must stop: the lock excludes
+    /// Whether the last supervisor's end is known only from the expiry of its lease. Its nodes may then be frozen.
+    pub(crate) fn is_takeover(&self) -> bool {
+        self.lease.is_takeover
+    }
+
+    /// Whether one of the three files was removed or replaced. After that the supervisor must stop: the lock excludes
     /// no other one, no command could find it, or one has no other way to reach it.
     pub fn is_removed(&self) -> bool {
-        self.list_files().any(|file| matches!(file.is_at_path(), Ok(false)))
+        self.lease.is_removed() || self.list_files().any(|file| matches!(file.is_at_path(), Ok(false)))
     }
 
     /// Call it before each change of the directory. With neither file left, its contents may be another network's.
@@ -96,13 +106,17 @@ impl AsFd for DirectoryLock {
 enum SupervisorProcess {
     Absent,
     Visible(Pid),
-    InOtherNamespace,
+    /// In another PID namespace or lock domain.
+    Unreachable,
 }
 
 fn find_supervisor(data_dir: &DataDir) -> Result<SupervisorProcess> {
+    if observe_lease(data_dir)? == LeaseState::Renewed {
+        return Ok(SupervisorProcess::Unreachable);
+    }
     let Some(file) = open_existing(&data_dir.get_pid_path())? else { return Ok(SupervisorProcess::Absent) };
     Ok(match fcntl_getlk(file, &FlockType::WriteLock.into())? {
-        Some(lock) => lock.pid.map_or(SupervisorProcess::InOtherNamespace, SupervisorProcess::Visible),
+        Some(lock) => lock.pid.map_or(SupervisorProcess::Unreachable, SupervisorProcess::Visible),
         None => SupervisorProcess::Absent,
     })
 }
@@ -111,14 +125,14 @@ fn open_existing(path: &Path) -> Result<Option<File>> {
     ignore_not_found(File::open(path)).with_context(|| format!("cannot open {}", path.display()))
 }
 
-/// Whether a process of the network in `data_dir` exists.
+/// Whether a process of the network in `data_dir` exists. Blocks while a lease from another lock domain expires.
 pub fn is_running(data_dir: &DataDir) -> Result<bool> {
     let Some(directory) = open_existing(data_dir.get_path())? else { return Ok(false) };
     let is_free = match open_existing(&data_dir.get_lock_path())? {
         Some(file) => {
             // A copy that was made with links shares the original's locks.
             if has_copied_lock(data_dir)? {
-                return Ok(false);
+                return Ok(observe_lease(data_dir)? == LeaseState::Renewed);
             }
             is_acquired(file.try_lock_shared())?
         }
@@ -195,7 +209,9 @@ fn try_acquire_lock(data_dir: &DataDir) -> Result<Option<DirectoryLock>> {
     let directory = File::open(data_dir.get_path())?;
     // If another process has locked the directory, as the launcher of a temporary one has, that lock serves too.
     is_acquired(directory.try_lock_shared())?;
-    Ok(Some(DirectoryLock { lock_file: OpenFile::new(file, &path)?, pid_file: None, _directory: directory }))
+    let lock_file = OpenFile::new(file, &path)?;
+    let lease = Lease::acquire(data_dir)?;
+    Ok(lease.map(|lease| DirectoryLock { lock_file, pid_file: None, lease, _directory: directory }))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -251,7 +267,7 @@ async fn stop_local_processes(data_dir: &DataDir) -> Result<()> {
                     Err(error) => bail!("cannot signal supervisor pid {pid}: {error}"),
                 }
             }
-            SupervisorProcess::InOtherNamespace => remove_file(&data_dir.get_pid_path())?,
+            SupervisorProcess::Unreachable => remove_file(&data_dir.get_pid_path())?,
             SupervisorProcess::Visible(_) | SupervisorProcess::Absent => {}
         }
         tokio::time::sleep(POLL_INTERVAL).await;

@@ -1,30 +1,35 @@
 //! Temporary data directories, and the removal of those whose processes were killed.
 //!
 //! The launcher holds a lock on the directory itself, and the network's processes hold `supervisor.lock`.
-//! A directory with neither lock has no process left that would remove it.
-//! Its name ends with its own inode number, which distinguishes it from a copy and from a user's directory.
+//! The name ends with the launcher's lock domain, in which a directory with neither lock has no process left, and then
+//! with its own inode number, which distinguishes it from a copy and from a user's directory.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use wildgate_node::data_dir::{DataDir, PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, recreate_file};
+use wildgate_node::data_dir::{
+    DataDir, PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, ignore_not_found, recreate_file,
+};
 
+use crate::lease::compute_lock_domain;
 use crate::lock::wait_for_killed_processes;
 use crate::open_file::OpenFile;
 
 const NAME_PREFIX: &str = "wildgate-ephemeral-";
+/// For a directory of another lock domain. Unlike the expiry of a lease it delays no launch, and it covers any time zone.
+const ORPHAN_AGE: Duration = Duration::from_secs(48 * 3_600);
 const MAX_REMOVAL_ATTEMPT_COUNT: usize = 50;
 const REMOVAL_RETRY_DELAY: Duration = Duration::from_millis(2);
 
 /// Removed on drop. The launcher and the supervisor each hold one, because either may be killed.
 pub struct TemporaryDataDir(OpenFile);
 
-fn format_name_suffix(inode: u64) -> String {
-    format!("-{inode}")
+fn format_name_suffix(metadata: &Metadata) -> String {
+    format!("-{}-{}", compute_lock_domain(metadata.dev()), metadata.ino())
 }
 
 impl TemporaryDataDir {
@@ -36,7 +41,7 @@ impl TemporaryDataDir {
         // With this file, no process needs to test the lock on the directory to find a supervisor.
         recreate_file(&DataDir::new(initial.path())?.get_lock_path(), PRIVATE_FILE_MODE)?;
         let mut path = initial.path().to_owned();
-        path.as_mut_os_string().push(format_name_suffix(lock.metadata()?.ino()));
+        path.as_mut_os_string().push(format_name_suffix(&lock.metadata()?));
         fs::rename(&initial, &path).with_context(|| format!("cannot create {}", path.display()))?;
         initial.disable_cleanup(true);
         Ok(Self(OpenFile::new(lock, &path)?))
@@ -69,15 +74,27 @@ impl Drop for TemporaryDataDir {
     }
 }
 
+/// A running supervisor modifies its lease several times a second.
+fn is_abandoned(data_dir: &DataDir, directory: Metadata) -> io::Result<bool> {
+    let lease = ignore_not_found(fs::metadata(data_dir.get_lease_path()))?;
+    let modification_time = directory.modified()?.max(lease.unwrap_or(directory).modified()?);
+    Ok(modification_time.elapsed().is_ok_and(|age| age > ORPHAN_AGE))
+}
+
 fn remove_if_orphaned(path: &Path) -> Result<()> {
-    let metadata = fs::symlink_metadata(path)?;
-    let is_generated = path.to_string_lossy().ends_with(&format_name_suffix(metadata.ino()));
+    let (metadata, name) = (fs::symlink_metadata(path)?, path.to_string_lossy());
+    let is_generated = name.ends_with(&format!("-{}", metadata.ino()));
     if !is_generated || !metadata.is_dir() || metadata.uid() != rustix::process::geteuid().as_raw() {
         return Ok(());
     }
     let directory = File::open(path)?;
     directory.try_lock()?;
-    wait_for_killed_processes(&DataDir::new(path)?)?;
+    let data_dir = DataDir::new(path)?;
+    if name.ends_with(&format_name_suffix(&metadata)) {
+        wait_for_killed_processes(&data_dir)?;
+    } else if !is_abandoned(&data_dir, metadata)? {
+        return Ok(());
+    }
     Ok(fs::remove_dir_all(path)?)
 }
 

@@ -98,6 +98,10 @@ impl DataDir {
         self.0.join("supervisor.lock")
     }
 
+    pub fn get_lease_path(&self) -> PathBuf {
+        self.0.join("supervisor.lease")
+    }
+
     pub fn get_pid_path(&self) -> PathBuf {
         self.0.join("supervisor.pid")
     }
@@ -174,6 +178,7 @@ impl DataDir {
             self.get_pending_settings_path(),
             self.get_gitignore_path(),
             self.get_lock_path(),
+            self.get_lease_path(),
             self.get_pid_path(),
             self.get_liveness_path(),
             self.get_running_copy_path(),
@@ -193,8 +198,8 @@ impl DataDir {
         let directories = [self.0.clone(), self.get_key_dir(), self.get_log_dir()];
         let listings = directories.iter().map(|path| list_directory(path)).collect::<Result<Vec<_>>>()?;
         for path in listings.into_iter().flatten() {
-            // A launch creates the empty lock file before this check, and keeps an existing `.gitignore`.
-            let loses_nothing = path == self.get_gitignore_path()
+            // A launch creates the empty lock file and the lease before this check, and keeps an existing `.gitignore`.
+            let loses_nothing = [self.get_gitignore_path(), self.get_lease_path()].contains(&path)
                 || (path == self.get_lock_path() && fs::symlink_metadata(&path)?.len() == 0);
             ensure!(
                 loses_nothing || !self.is_network_path(&path),

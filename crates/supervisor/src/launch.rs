@@ -181,7 +181,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     let lock = acquire_lock(data_dir).await?;
     let (stored_settings, mut history) = load_settings(data_dir, request)?;
     lock.record_owner(data_dir)?;
-    separate_hard_links(data_dir, &stored_settings.scenario)?;
+    separate_hard_links(data_dir, &stored_settings.scenario, lock)?;
     rustix::stdio::dup2_stderr(open_log(&data_dir.get_supervisor_log_path())?)?;
     let mut settings = stored_settings.clone();
     settings.apply_launch_options(request.port, &request.access)?;

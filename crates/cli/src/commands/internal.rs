@@ -41,7 +41,9 @@ pub fn close_inherited_descriptors() -> Result<()> {
 
 pub async fn run_supervisor(arguments: LogArguments) -> Result<ExitCode> {
     initialize_logging(&arguments);
-    wildgate_supervisor::run_supervisor().await.map(|()| ExitCode::SUCCESS)
+    let result = wildgate_supervisor::run_supervisor().await;
+    wildgate_control::lock::release_lease();
+    result.map(|()| ExitCode::SUCCESS)
 }
 
 pub async fn run_node(arguments: NodeArguments) -> Result<ExitCode> {

@@ -1,0 +1,153 @@
+//! `supervisor.lease`: shows a running supervisor to processes that do not share its file locks.
+//!
+//! A free lock proves that its holder has ended only within one *lock domain*: one boot of one kernel, and one mounted
+//! file system. The lease names its holder's domain, and has a counter that the holder increments. A process of
+//! another domain takes the holder for ended only once the file is removed, or the counter has stood still for
+//! `EXPIRY_TIMEOUT`. No wall clock is compared. `journal/lock-domains.md` has the options.
+//!
+//! The file is one line, `DOMAIN HOLDER COUNTER`, which a renewal overwrites in place.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write as _};
+use std::os::unix::fs::{FileExt as _, OpenOptionsExt as _};
+use std::path::PathBuf;
+use std::sync::{Mutex, OnceLock};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use wildgate_node::boot_id::get_boot_id;
+use wildgate_node::data_dir::{DataDir, PRIVATE_FILE_MODE, ignore_not_found, remove_file};
+use wildgate_node::reserve_descriptor_table;
+use wildgate_node::working_directory::expand_working_directory;
+use wildgate_types::{ByteArray, hash_parts};
+
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
+/// Covers a busy disk, and the attribute caches of FUSE and NFS.
+const EXPIRY_TIMEOUT: Duration = Duration::from_secs(10);
+/// Of several processes that replace an expired lease at once, all but the last exit within this time.
+const TAKEOVER_DELAY: Duration = RENEWAL_INTERVAL.saturating_mul(4);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Covers the listeners and channels of 1,000 validators, which the supervisor opens while the lease's thread runs.
+const SUPERVISOR_DESCRIPTOR_COUNT: usize = 1 << 13;
+
+/// A process supervises at most one directory.
+static HELD_LEASE: OnceLock<Lease> = OnceLock::new();
+/// The content that this process has last seen expire, so that a command waits for it only once.
+static EXPIRED_CONTENT: Mutex<Option<Vec<u8>>> = Mutex::new(None);
+
+/// Equal for two processes only if they share the locks of files on `device`. Without a boot id it is never equal.
+pub(crate) fn compute_lock_domain(device: u64) -> String {
+    let boot_id = get_boot_id().unwrap_or_else(|| ByteArray(rand::random()));
+    hash_parts(&[b"wildgate/v1/lock_domain", &boot_id.0, &device.to_le_bytes()]).to_string()[..16].to_owned()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LeaseState {
+    Released,
+    /// The holder is or was in this lock domain, so the locks show whether it has ended.
+    Local,
+    /// The holder runs in another lock domain.
+    Renewed,
+    /// The holder was in another lock domain, and was killed or is frozen.
+    Expired,
+}
+
+/// Blocks for up to `EXPIRY_TIMEOUT` if the lease is from another lock domain.
+pub(crate) fn observe_lease(data_dir: &DataDir) -> Result<LeaseState> {
+    let path = data_dir.get_lease_path();
+    let read_content =
+        || ignore_not_found(fs::read(&path)).with_context(|| format!("cannot read {}", path.display()));
+    let Some(first_content) = read_content()? else { return Ok(LeaseState::Released) };
+    if first_content.starts_with(compute_lock_domain(data_dir.read_device()?).as_bytes()) {
+        return Ok(LeaseState::Local);
+    }
+    let mut expired_content = EXPIRED_CONTENT.lock().expect("no holder of the mutex panics");
+    let deadline = Instant::now() + EXPIRY_TIMEOUT;
+    while expired_content.as_ref() != Some(&first_content) {
+        std::thread::sleep(POLL_INTERVAL);
+        let is_last_read = Instant::now() >= deadline;
+        match read_content()? {
+            None => return Ok(LeaseState::Released),
+            Some(content) if content != first_content => return Ok(LeaseState::Renewed),
+            content if is_last_read => *expired_content = content,
+            Some(_) => {}
+        }
+    }
+    Ok(LeaseState::Expired)
+}
+
+pub(crate) struct Lease {
+    path: PathBuf,
+    /// `DOMAIN HOLDER `
+    prefix: String,
+    pub is_takeover: bool,
+}
+
+impl Lease {
+    /// Requires the directory's lock. `None` if a process of another lock domain holds the lease.
+    pub fn acquire(data_dir: &DataDir) -> Result<Option<&'static Self>> {
+        let (path, state) = (data_dir.get_lease_path(), observe_lease(data_dir)?);
+        match state {
+            LeaseState::Renewed => return Ok(None),
+            LeaseState::Local | LeaseState::Expired => remove_file(&path)?,
+            LeaseState::Released => {}
+        }
+        let domain = compute_lock_domain(data_dir.read_device()?);
+        let prefix = format!("{domain} {:016x} ", rand::random::<u64>());
+        let describe_failure = || format!("cannot write {}", path.display());
+        let mut file = match File::options().write(true).create_new(true).mode(PRIVATE_FILE_MODE).open(&path)
+        {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => return Ok(None),
+            result => result.with_context(describe_failure)?,
+        };
+        (file.write_all(format!("{prefix}0\n").as_bytes()))
+            .inspect_err(|_| _ = fs::remove_file(&path))
+            .with_context(describe_failure)?;
+        drop(file);
+        let lease =
+            HELD_LEASE.get_or_init(|| Self { path, prefix, is_takeover: state == LeaseState::Expired });
+        reserve_descriptor_table(SUPERVISOR_DESCRIPTOR_COUNT)?;
+        // Its own thread, because the supervisor's main thread waits for fsyncs and copies logs.
+        let builder = std::thread::Builder::new().name("lease".into());
+        builder.spawn(|| lease.renew_forever()).context("cannot start a thread")?;
+        if lease.is_takeover {
+            std::thread::sleep(TAKEOVER_DELAY);
+        }
+        Ok(Some(lease))
+    }
+
+    /// Returns `false` if the file is another holder's. NFS and FUSE publish a write when its file is closed.
+    fn renew_once(&self, counter: u64) -> io::Result<bool> {
+        let file = File::options().read(true).write(true).open(&self.path)?;
+        let is_held = io::read_to_string(&file)?.starts_with(&self.prefix);
+        if is_held {
+            file.write_all_at(format!("{counter}\n").as_bytes(), self.prefix.len() as u64)?;
+        }
+        Ok(is_held)
+    }
+
+    /// After a takeover the process exits at once, which kills its nodes: a clean stop would write to the directory.
+    fn renew_forever(&self) {
+        for counter in 1.. {
+            std::thread::sleep(RENEWAL_INTERVAL);
+            if matches!(self.renew_once(counter), Ok(false)) {
+                let path = expand_working_directory(&self.path.to_string_lossy());
+                let _ = writeln!(io::stderr(), "error: another supervisor has taken over {path}");
+                std::process::exit(1);
+            }
+        }
+    }
+
+    pub fn is_removed(&self) -> bool {
+        matches!(self.path.try_exists(), Ok(false))
+    }
+}
+
+/// Call it once no node of this supervisor is left. After a failure the lease expires, as after a kill.
+pub fn release_lease() {
+    if let Some(lease) = HELD_LEASE.get()
+        && fs::read(&lease.path).is_ok_and(|content| content.starts_with(lease.prefix.as_bytes()))
+    {
+        let _ = fs::remove_file(&lease.path);
+    }
+}

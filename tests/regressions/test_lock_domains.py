@@ -1,0 +1,121 @@
+"""One data directory through two mounts that share no file locks, as a host and a container of Docker Desktop have."""
+
+import json
+import os
+import signal
+import time
+
+import pytest
+
+from harness.conditions import map_concurrently, require_setup, wait_until
+from harness.disks import mount_fuse
+from harness.network import Network
+from harness.processes import (
+    BINARY,
+    is_running,
+    kill_at_exit,
+    list_process_tree,
+    run_process,
+    run_tool,
+    send_signal,
+    start_process,
+)
+
+pytestmark = pytest.mark.needs("root", "bindfs")
+
+
+@pytest.fixture
+def mount_points(stack, tmp_path):
+    (tmp_path / "source").mkdir()
+    return tmp_path / "source", mount_fuse(stack, tmp_path / "mount", "bindfs", tmp_path / "source")
+
+
+@pytest.fixture(params=["source", "mount"])
+def networks(request, mount_points, create_network):
+    """A running network with the values 0 to 2, and its directory through the other mount."""
+    paths = mount_points if request.param == "source" else reversed(mount_points)
+    network, other = (create_network(path / "network") for path in paths)
+    network.start_nodes("--validators", 4)
+    network.save_values(range(3))
+    return network, other
+
+
+def test_second_launch_is_refused(networks):
+    network, other = networks
+    commands = [
+        other.build_command("up", "--detach"),
+        [*other.build_command("run"), "--", "true"],
+        other.build_command("init", "--hosts", "127.0.0.1"),
+    ]
+    results = map_concurrently(lambda command: run_process(*command), commands)
+    assert [result.returncode for result in results] == [1, 1, 1]
+    assert all("already running" in result.stderr for result in results[:2]), results
+    network.save_values([3])
+    network.stop_nodes()
+    other.assert_launch()
+    assert other.read_values() == [0, 1, 2, 3]
+
+
+def test_commands_reach_the_running_network(networks, tmp_path):
+    network, other = networks
+    other.assert_command("status")
+    assert json.loads(other.require_command("export", tmp_path / "log.jsonl", "--json"))["record_count"] == 3
+    pids = list_process_tree(network.descriptor["supervisor_pid"])
+    other.assert_command("down")
+    assert not any(map(is_running, pids[1:])), "`down` returned while nodes ran"
+    assert not (network.directory / "supervisor.lease").exists()
+
+
+def test_killed_network_resumes_in_one_lock_domain_only(networks):
+    network, other = networks
+    network.kill_nodes()
+    other.assert_launch()
+    assert other.read_values() == [0, 1, 2]
+    other.kill_nodes()
+    results = map_concurrently(Network.launch_nodes, networks)
+    assert sorted(result.returncode for result in results) == [0, 1], results
+    assert networks[results[0].returncode].read_values() == [0, 1, 2]
+
+
+def test_frozen_network_cannot_change_its_successors_logs(stack, networks):
+    network, other = networks
+    supervisor_pid, *node_pids = list_process_tree(network.descriptor["supervisor_pid"])
+    stack.enter_context(kill_at_exit(supervisor_pid))
+    send_signal([supervisor_pid, *node_pids], signal.SIGSTOP)
+    other.assert_launch()
+    other.save_values(range(3, 6))
+    other.stop_nodes()
+    paths = list(other.directory.glob("*/*/chain.log"))
+    contents = [path.read_bytes() for path in paths]
+    send_signal(node_pids, signal.SIGCONT)
+    network.write_records(timeout_s=5)
+    assert [path.read_bytes() for path in paths] == contents, "the frozen nodes wrote to their successors' logs"
+
+    other.assert_launch()
+    send_signal([supervisor_pid], signal.SIGCONT)
+    assert wait_until(lambda: not any(map(is_running, [supervisor_pid, *node_pids])), 10), "the old network still runs"
+    assert other.read_values() == list(range(6))
+
+
+def test_temporary_directory_is_removed_only_once_abandoned(stack, mount_points):
+    def run_network(directory):
+        run_tool(BINARY, "run", "--validators", 4, "--", "true", env=os.environ | {"TMPDIR": str(directory)})
+
+    source, mount = mount_points
+    command = [BINARY, "up", "--temporary", "--json", "--validators", 4]
+    launcher = stack.enter_context(start_process(*command, env=os.environ | {"TMPDIR": str(source)}))
+    require_setup(launcher.stdout.readline(), "`up` failed")
+    (directory,) = source.iterdir()
+    old_times = (time.time() - 3 * 86_400,) * 2
+    os.utime(directory, old_times)
+    run_network(mount)
+    assert (directory / "network.json").exists(), "a launch removed the directory of a running network"
+
+    pids = list_process_tree(launcher.pid)
+    send_signal(pids, signal.SIGSTOP)
+    send_signal(pids, signal.SIGKILL)
+    require_setup(wait_until(lambda: not any(map(is_running, pids)), 30), f"one of {pids} survived SIGKILL")
+    for path in [mount / directory.name / "supervisor.lease", mount / directory.name]:
+        os.utime(path, old_times)
+    run_network(mount)
+    assert not directory.exists()
