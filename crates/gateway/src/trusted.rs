@@ -23,8 +23,13 @@ use crate::read_runtime::MAX_RESPONSE_BYTES;
 
 const FORWARDED_REQUEST_HEADERS: [&str; 4] =
     ["authorization", "content-type", "idempotency-key", "last-event-id"];
-const FORWARDED_RESPONSE_HEADERS: [HeaderName; 4] =
-    [header::CACHE_CONTROL, header::CONTENT_LENGTH, header::CONTENT_TYPE, header::RETRY_AFTER];
+const FORWARDED_RESPONSE_HEADERS: [HeaderName; 5] = [
+    header::CACHE_CONTROL,
+    header::CONTENT_LENGTH,
+    header::CONTENT_TYPE,
+    header::RETRY_AFTER,
+    wildgate_server::PROXY_BUFFERING_HEADER,
+];
 /// A validator that is down keeps its listening socket, so only a timeout ends a request to it.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Above the longest `wait` of a draw and the keep-alive interval of a stream.

@@ -6,8 +6,13 @@ use axum::response::{IntoResponse, Response};
 const EVENT_STREAM_TYPE: &str = "text/event-stream";
 /// A browser keeps this delay for its later reconnections too.
 const MIN_RETRY_MS: u64 = 100;
-pub(crate) const EVENT_STREAM_HEADERS: [(HeaderName, &str); 2] =
-    [(header::CONTENT_TYPE, EVENT_STREAM_TYPE), (header::CACHE_CONTROL, "no-cache")];
+/// Without it, nginx holds a stream's events until its buffer is full.
+pub const PROXY_BUFFERING_HEADER: HeaderName = HeaderName::from_static("x-accel-buffering");
+pub(crate) const EVENT_STREAM_HEADERS: [(HeaderName, &str); 3] = [
+    (header::CONTENT_TYPE, EVENT_STREAM_TYPE),
+    (header::CACHE_CONTROL, "no-cache"),
+    (PROXY_BUFFERING_HEADER, "no"),
+];
 
 pub(crate) fn is_event_source(headers: &HeaderMap) -> bool {
     let accept = headers.get(header::ACCEPT).and_then(|value| value.to_str().ok());

@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use axum::Router;
 use axum::extract::Request;
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header};
 use axum::middleware::{Next, from_fn};
 use wildgate_api::{CONTROL_TOKEN_HEADER, Problem};
 use wildgate_node::{HttpAccess, INSTANCE_HEADER};
@@ -69,6 +69,25 @@ pub(crate) fn check_content_encoding(headers: &HeaderMap) -> Result<(), Problem>
     let detail =
         format!("the header Content-Encoding is {encoding:?}; expected an uncompressed body without it");
     Err(Problem::new(StatusCode::BAD_REQUEST, detail))
+}
+
+/// No resource has an entity tag or a modification date, so a write cannot meet a condition on either (RFC 9110,
+/// section 13.1). `If-Match: *`, and `If-None-Match` with tags, are true of any resource that exists.
+pub(crate) fn check_preconditions(method: &Method, headers: &HeaderMap) -> Result<(), Problem> {
+    let is_false = |(name, value): &(&HeaderName, &HeaderValue)| match **name {
+        header::IF_MATCH => *value != "*",
+        header::IF_NONE_MATCH => *value == "*",
+        header::IF_UNMODIFIED_SINCE => true,
+        _ => false,
+    };
+    let Some((name, value)) = headers.iter().find(is_false).filter(|_| !method.is_safe()) else {
+        return Ok(());
+    };
+    let detail = format!(
+        "the header {name} is {value:?}, but writes cannot be conditional: no resource has an ETag or a modification \
+         date; to save a write at most once, send an Idempotency-Key"
+    );
+    Err(Problem::new(StatusCode::PRECONDITION_FAILED, detail))
 }
 
 pub(crate) fn check_token(access: &HttpAccess, method: &Method, headers: &HeaderMap) -> Result<(), Problem> {

@@ -242,7 +242,8 @@ async fn close_connection(
 ) -> ConnectionEnd {
     let has_unread_input = match result {
         Ok(()) => !progress.is_request_read,
-        Err(error) if progress.is_error_response_dropped => {
+        // For the preface of HTTP/2, hyper writes no response at all.
+        Err(error) if progress.is_error_response_dropped || error.is_parse_version_h2() => {
             let bytes = encode_response(describe_parse_error(&error)).expect("a problem is not a stream");
             stream.write_all(&bytes).await.is_ok()
         }
@@ -263,6 +264,8 @@ fn describe_parse_error(error: &hyper::Error) -> Response {
         let detail =
             format!("the request line and headers exceed {MAX_CONNECTION_BUFFER_BYTES} bytes or 100 headers");
         Problem::new(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, detail)
+    } else if error.is_parse_version_h2() {
+        Problem::new(StatusCode::HTTP_VERSION_NOT_SUPPORTED, "the request is HTTP/2; expected HTTP/1.1")
     } else {
         Problem::new(StatusCode::BAD_REQUEST, format!("the request line or a header is malformed: {error}"))
     };

@@ -51,6 +51,7 @@ pub use backlog::LISTEN_BACKLOG;
 pub use budget::ResponseBudget;
 pub use connection::create_connection_reset;
 pub use drand::{RoundSource, build_drand_router};
+pub use event_source::PROXY_BUFFERING_HEADER;
 pub use guard::{check_bearer_token, require_control_token};
 pub use half_close::{HalfClose, check_delivery};
 pub use index::ChainIndex;

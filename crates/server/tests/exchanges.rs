@@ -278,6 +278,7 @@ fn early_response_reaches_a_client_that_sends_its_whole_body_first() {
     for (target, headers, status) in [
         ("/write", "Origin: http://other.invalid\r\n", "403"),
         ("/write", "Wildgate-Instance: other\r\n", "421"),
+        ("/write", "If-Match: \"1\"\r\n", "412"),
         ("/write", "Bad Name: 1\r\n", "400"),
         ("/unknown", "", "404"),
         ("/small", "", "405"),
@@ -293,6 +294,7 @@ fn unparsable_request_gets_a_problem_after_the_earlier_responses() {
     let server = start_server();
     for (request, status) in [
         (format_get("/small?key=table 7"), 400),
+        ("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_owned(), 505),
         (format_post("/write", "Content-Length: 2\r\n", "x"), 400),
         (format_post("/write", &format!("Cookie: {}\r\n", "a".repeat(200_000)), "x"), 431),
         (format_post("/write", &"X-Padding: 1\r\n".repeat(101), "x"), 431),

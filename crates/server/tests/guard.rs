@@ -89,6 +89,23 @@ async fn writes_require_the_token_and_reads_do_not() {
 }
 
 #[tokio::test]
+async fn a_write_with_a_false_precondition_is_refused() {
+    const DATE: &str = "Thu, 01 Jan 1970 00:00:00 GMT";
+    let server = TestServer::start(None);
+    for (name, value, expected_status) in [
+        ("if-match", "\"999\"", 412),
+        ("if-match", "*", 200),
+        ("if-none-match", "*", 412),
+        ("if-none-match", "\"999\"", 200),
+        ("if-unmodified-since", DATE, 412),
+        ("if-modified-since", DATE, 200),
+    ] {
+        assert_eq!(server.get_write_status(name, value).await, expected_status, "{name}: {value}");
+        assert_eq!(server.send_request(Method::GET, "/", &[(name, value)]).await.status(), 200);
+    }
+}
+
+#[tokio::test]
 async fn unknown_paths_and_methods_get_problems() {
     let server = TestServer::start(None);
     for (method, path, status, text) in
