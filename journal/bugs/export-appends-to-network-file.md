@@ -7,3 +7,4 @@
 - **Limits:** A shell's `>` truncates the file before `export` starts. An inode does not name its other links, so a hard link to another network's file counts as an ordinary file.
 - **Cost:** An export to such a descriptor lists the network's files once.
 - **Test:** `test_export_appends_to_network_file`.
+- **Closed:** A descriptor of any file with several hard links is refused, which replaces the search for its inode (`test_export_appends_to_link_of_other_network`).

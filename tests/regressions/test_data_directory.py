@@ -504,3 +504,14 @@ def test_export_appends_to_network_file(network, tmp_path, name):
             assert result.returncode == 2
             assert "belongs to a network's data" in result.stderr
         assert run_export(target, descriptor, network.directory / "export.jsonl").returncode == 0
+
+
+def test_export_appends_to_link_of_other_network(network, start_network, tmp_path):
+    other_path = start_network(directory="other").directory / "genesis.json"
+    expected_content = other_path.read_bytes()
+    (link_path := tmp_path / "link").hardlink_to(other_path)
+    result = run_process("sh", "-c", '"$@" >>"$0"', link_path, *network.build_command("export", "-"))
+    assert (result.returncode, other_path.read_bytes()) == (2, expected_content)
+    assert "2 hard links" in result.stderr
+    network.assert_command("export", link_path)
+    assert other_path.read_bytes() == expected_content

@@ -11,6 +11,7 @@ from harness.conditions import repeat_in_background, require_setup, wait_until
 from harness.disks import Ext4Image
 from harness.log_frames import FILE_HEADER_BYTES, find_commit_vote_end
 from harness.processes import list_process_tree, send_signal, start_process
+from harness.records import build_bet
 
 
 def assert_export_covers(network, receipts):
@@ -93,18 +94,27 @@ def test_export_beside_rolled_back_log_lacks_receipts(create_network):
         assert json.loads(result.stdout)["record_count"] == 31
 
 
-@pytest.mark.parametrize(
-    "has_receipt_file",
-    [True, pytest.param(False, marks=pytest.mark.open_bug("lacks the last receipt"))],
-)
-def test_audit_after_short_rollback_lacks_last_receipt(network, has_receipt_file):
+@pytest.mark.parametrize("receipt_file", ["current", "absent", "earlier_boot", "other_writer"])
+def test_audit_after_short_rollback_lacks_last_receipt(start_network, receipt_file):
     """Each log ends at its vote for the last record's commit, so the proof is lost, and no vote."""
-    network.save_values(range(5))
+    network = start_network("gateways = 2" if receipt_file == "other_writer" else "")
+    network.save_values(range(4))
+    receipt_path = network.directory / "gateways/0/receipt.bin"
+    earlier_content = receipt_path.read_bytes()
+    network.save_records([build_bet(4)], index=len(network.descriptor["gateways"]) - 1)
     network.kill_nodes()
     # The gateway writes its log up to 250 ms after a receipt.
     os.truncate(network.directory / "gateways/0/chain.log", FILE_HEADER_BYTES)
-    if not has_receipt_file:
-        (network.directory / "gateways/0/receipt.bin").unlink()
+    if receipt_file == "absent":
+        receipt_path.unlink()
+    elif receipt_file == "earlier_boot":
+        receipt_path.write_bytes(earlier_content[:-1] + bytes([earlier_content[-1] ^ 1]))
+    elif receipt_file == "other_writer":
+        # Without its entry and its directory, gateway 1 is like an embedded client, whose receipt came first.
+        receipt_path.write_bytes(earlier_content)
+        shutil.rmtree(network.directory / "gateways/1")
+        descriptor = network.descriptor | {"gateways": network.descriptor["gateways"][:1]}
+        (network.directory / "network.json").write_text(json.dumps(descriptor))
     for path in network.directory.glob("validators/*/chain.log"):
         os.truncate(path, find_commit_vote_end(path.read_bytes(), record_count=5))
 

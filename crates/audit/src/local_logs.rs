@@ -13,11 +13,11 @@ use rayon::prelude::*;
 use wildgate_control::history::MachineHistory;
 use wildgate_control::lock::is_running;
 use wildgate_control::{DataDir, NetworkDescriptor};
-use wildgate_node::receipt_file::read_receipt_height;
+use wildgate_node::receipt_file::{has_last_receipt, read_receipt_height};
 use wildgate_payload::restore_payload;
 use wildgate_storage::{LogChain, LogReader, StorageError};
 use wildgate_types::{
-    Blob, Block, BlockData, CommitProof, Committee, Digest, Height, Peer, ProducerId, Recovery,
+    BatchHeader, Blob, Block, BlockData, CommitProof, Committee, Digest, Height, Peer, ProducerId, Recovery,
     ValidatorIndex,
 };
 
@@ -76,19 +76,20 @@ fn describe_damage(NodeLog { owner, reader }: &NodeLog) -> Option<String> {
 
 impl LocalLogs {
     /// Waits until a log has the proofs that the gateways have verified, or that a lost log may have had.
-    /// `has_all_receipts` is false if a gateway's `receipt.bin` may be on a machine that did not respond.
     pub fn open_logs(
         committee: &Arc<Committee>,
         data_dir: &DataDir,
         descriptor: &NetworkDescriptor,
         hostile_validators: &[ValidatorIndex],
-        has_all_receipts: bool,
         notes: &mut Vec<String>,
     ) -> Result<Self, AuditError> {
         let (gateways, mut receipt_height) = (fetch_gateway_heights(data_dir.get_path(), descriptor)?, None);
         let mut history = read_history(data_dir)?;
-        history.has_durable_proofs &= has_all_receipts;
         // The only commit proof behind a receipt can be lost with no vote, so that its log still looks intact.
+        for gateway in &descriptor.gateways {
+            let directory = data_dir.get_node_dir(Peer::Producer(ProducerId(gateway.index)));
+            history.has_durable_proofs &= gateway.data_dir.is_some() && has_last_receipt(&directory)?;
+        }
         let mut stored_height = read_receipt_height(data_dir, history.started_nodes.iter().copied())?;
         if stored_height > Height(0) && MachineHistory::has_stale_files(data_dir)? {
             stored_height = Height(0);
@@ -113,8 +114,8 @@ impl LocalLogs {
                 let is_complete = gateways.is_complete
                     && (descriptor.supervisor_pid.is_some()
                         || logs.count_gateway_logs() == descriptor.gateways.len());
-                let voted_height =
-                    (!is_complete).then(|| logs.find_unproven_commit(&history, gateways.is_complete));
+                let voted_height = (!is_complete)
+                    .then(|| logs.find_unproven_commit(descriptor, &history, gateways.is_complete));
                 gateways.max_height.max(stored_height).max(voted_height.flatten().unwrap_or_default())
             });
             if logs.longest.get_height() >= logs.receipt_height || is_last_attempt {
@@ -150,8 +151,25 @@ impl LocalLogs {
         owners
     }
 
+    /// Such a writer has no `receipt.bin`.
+    fn has_unproven_embedded_records(&self, descriptor: &NetworkDescriptor) -> bool {
+        let is_embedded = |header: &BatchHeader| {
+            header.record_count > 0
+                && descriptor.gateways.iter().all(|gateway| gateway.index != header.producer.0)
+        };
+        let mut blocks = self.logs.iter().flat_map(|log| log.reader.list_uncommitted_blocks());
+        blocks.any(|block| {
+            block.get_height() > self.longest.get_height() && block.list_headers().any(is_embedded)
+        })
+    }
+
     /// The highest height beyond the proven records for whose commit a quorum may have voted, if its proof may be lost.
-    fn find_unproven_commit(&self, history: &MachineHistory, was_stopped: bool) -> Option<Height> {
+    fn find_unproven_commit(
+        &self,
+        descriptor: &NetworkDescriptor,
+        history: &MachineHistory,
+        was_stopped: bool,
+    ) -> Option<Height> {
         let proven_position =
             self.longest.get_proof().map(|proof| proof.child.first_position).unwrap_or_default();
         let (rolled_back, lost_indexes) = (self.list_rolled_back_validators(), history.lasting.list_lost());
@@ -169,8 +187,9 @@ impl LocalLogs {
         let logs: Vec<_> = self.logs.iter().filter(has_all_votes).collect();
         let unknown_count = self.committee.get_validator_count() - logs.len();
         // A validator fsyncs a commit proof before it sends it to a producer, but it may be the only one that has it.
-        let has_durable_proofs =
-            history.has_durable_proofs && logs.iter().all(|log| log.reader.get_voting_state().is_some());
+        let has_durable_proofs = history.has_durable_proofs
+            && logs.iter().all(|log| log.reader.get_voting_state().is_some())
+            && !self.has_unproven_embedded_records(descriptor);
         if unknown_count == 0 && (was_stopped || has_durable_proofs) {
             return None;
         }

@@ -82,22 +82,13 @@ fn audit_network(
     confirmations.extend(confirmed);
     let machines = fetch_confirmations(&descriptor)?;
     let remote_blocks = machines.iter().flatten().copied();
-    let has_all_receipts = descriptor.gateways.iter().all(|gateway| gateway.data_dir.is_some())
-        || machines.len() == descriptor.machines.len();
     AuditReport::collect_verdicts(&PROMISES, |report| {
         report.network_id = network_id;
         let committee = verify_genesis(genesis)?;
         let hostile = list_hostile_validators(&descriptor, &mut report.notes);
         let has_local_logs = descriptor.validators.iter().all(|node| node.data_dir.is_some());
         let logs: Box<dyn NetworkLogs> = if has_local_logs {
-            Box::new(LocalLogs::open_logs(
-                &committee,
-                &data_dir,
-                &descriptor,
-                &hostile,
-                has_all_receipts,
-                &mut report.notes,
-            )?)
+            Box::new(LocalLogs::open_logs(&committee, &data_dir, &descriptor, &hostile, &mut report.notes)?)
         } else {
             Box::new(RemoteLogs::fetch_chain(
                 &committee,

@@ -38,6 +38,7 @@ pub struct Client {
     /// A fair lock, which keeps the requests that wait for the fence in their order.
     submission_order: Arc<tokio::sync::Mutex<()>>,
     beacon_mode: BeaconMode,
+    has_key_index: bool,
     rounds: mpsc::Sender<Round>,
     /// The last one that `try_request_round` has queued, since a page of draws repeats it.
     last_round: Arc<AtomicU64>,
@@ -127,6 +128,7 @@ impl Client {
             status,
             submission_order: Arc::default(),
             beacon_mode,
+            has_key_index: false,
             rounds,
             last_round: Arc::default(),
             batch_rounds,
@@ -137,10 +139,15 @@ impl Client {
         })
     }
 
+    /// Declares that the caller looks up each idempotency key before it queues a request, as a gateway does. The client
+    /// then stores keys in the log. Otherwise a request with a key fails with [`WriteError::UnindexedKey`].
+    #[must_use]
+    pub fn with_own_key_index(self) -> Self {
+        Self { has_key_index: true, ..self }
+    }
+
     /// Saves `request` exactly once, after all requests that were queued before it. It first waits for
     /// [`ProducerPhase::Active`], so that its draws are checked against the current chain.
-    ///
-    /// The client stores `idempotency_key` in the log but does not look it up; the gateway does.
     pub async fn submit_request(&self, request: Request) -> Result<Receipt, WriteError> {
         let pending_receipt = {
             let _guard = self.submission_order.lock().await;
@@ -194,6 +201,9 @@ impl Client {
         allow_late: bool,
         runtime: Option<Handle>,
     ) -> Result<SharedReceipt, WriteError> {
+        if request.idempotency_key.is_some() && !self.has_key_index {
+            return Err(WriteError::UnindexedKey);
+        }
         self.check_draw_rounds_known(&request)?;
         let unix_ms = get_unix_time_ms();
         let (mut reply, receipt) = SharedReceipt::create_channel();

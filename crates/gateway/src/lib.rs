@@ -110,6 +110,7 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
     let read_limits = start_read_runtime(core_count)?;
     let remote_nodes = RemoteNodes::start_delivery(&config, &read_limits.runtime)?;
     app_observer::connect_observer(&recorder.observer, &config, remote_nodes.clone());
+    let data_dir = config.data_dir.clone();
     let request_faults =
         RequestFaults::new(&config, faults, recorder.clone(), ActivityLog::new(), remote_nodes)?;
     let crash_height = trace_config.crash_height;
@@ -133,7 +134,7 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
     let router = build_router(gateway.clone(), read_limits, &access)
         .merge(test_controls::build_router(gateway.clone(), access.control_token.clone()));
 
-    tokio::spawn(maintenance::publish_confirmations(gateway.clone(), context.confirmed));
+    tokio::spawn(maintenance::publish_confirmations(gateway.clone(), context.confirmed, data_dir));
     // Each commit wakes it, which costs a system call unless it is on the client's thread.
     let supersession = maintenance::stop_reads_when_superseded(gateway.clone());
     let termination = maintenance::write_log_on_sigterm(gateway.clone());
@@ -216,7 +217,8 @@ fn start_gateway(
     let clock_file = ClockFile::open(&clock_path, committee.get_network_id())
         .with_context(|| format!("cannot open {}", clock_path.display()))?;
     let client_config = ClientConfig { producer, keys, addresses, tuning };
-    let client = Client::start_with_clock_file(client_config, light_client, observer, Some(clock_file))?;
+    let client = Client::start_with_clock_file(client_config, light_client, observer, Some(clock_file))?
+        .with_own_key_index();
     let labels =
         Arc::new(LabelIndex::create(&data_dir).context("cannot create the file of the label filters")?);
     let seal_labels = labels.clone();

@@ -94,9 +94,13 @@ pub(crate) async fn publish_reports(gateway: Arc<Gateway>) -> anyhow::Result<()>
 pub(crate) async fn publish_confirmations(
     gateway: Arc<Gateway>,
     confirmed: tokio::sync::watch::Sender<ConfirmedBlock>,
+    data_dir: std::path::PathBuf,
 ) -> anyhow::Result<()> {
     // Until the fence extends the stored log, that may be from a copy of the network.
     gateway.client.watch_status().wait_for(|status| status.phase != ProducerPhase::Fencing).await?;
+    if let Err(error) = wildgate_node::receipt_file::record_boot(&data_dir) {
+        tracing::warn!("{error:#}");
+    }
     let mut commits = gateway.chain_index.watch_commits();
     loop {
         let has_new_records = gateway.chain_index.get_record_count() > confirmed.borrow().record_count;

@@ -248,6 +248,7 @@ pub(crate) fn convert_write_error(error: WriteError) -> Problem {
         WriteError::RequestSize { .. } => Problem::new(StatusCode::PAYLOAD_TOO_LARGE, error),
         WriteError::PublicRound { .. } => Problem::create_unprocessable(ProblemCode::RoundDue, None, error),
         WriteError::DistantRound { .. }
+        | WriteError::UnindexedKey
         | WriteError::PeriodicBeacon
         | WriteError::ForcedDrawsDisabled
         | WriteError::ForcedOutcomeSize { .. } => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error),

@@ -26,6 +26,11 @@ pub enum WriteError {
          above the current round, {current_round}"
     )]
     DistantRound { record_index: usize, round: Round, current_round: Round },
+    #[error(
+        "the request has an idempotency key, but this client looks up no keys and would save a repeat again; write \
+         through a gateway, or call `with_own_key_index` if the caller looks them up"
+    )]
+    UnindexedKey,
     #[error("the network's beacon_mode is \"periodic\"; advancing a round requires \"on_demand\"")]
     PeriodicBeacon,
     #[error("the network's allow_forced_draws is false; only a new network can set it")]

@@ -1,6 +1,6 @@
 //! `wildgate export`: the verified log, with its proofs, as one file.
 
-use std::fs::{File, Metadata};
+use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::os::unix::fs::MetadataExt;
@@ -34,34 +34,19 @@ fn is_network_file(path: &Path) -> bool {
     data_dirs.any(|data_dir| data_dir.get_genesis_path().exists() && data_dir.is_network_path(path))
 }
 
-/// Whether one of the files of `data_dir` below `directory` has the inode of `file`.
-fn contains_inode(data_dir: &DataDir, directory: &Path, file: &Metadata) -> bool {
-    directory.read_dir().into_iter().flatten().flatten().any(|entry| {
-        let path = entry.path();
-        let is_network_path = data_dir.is_network_path(&path);
-        entry.metadata().is_ok_and(|metadata| match metadata.is_dir() {
-            true => {
-                (is_network_path || [data_dir.get_key_dir(), data_dir.get_log_dir()].contains(&path))
-                    && contains_inode(data_dir, &path, file)
-            }
-            false => is_network_path && (metadata.dev(), metadata.ino()) == (file.dev(), file.ino()),
-        })
-    })
-}
-
-/// Fails if `descriptor` is open on a file of any network, or on a hard link to a file of the one in `data_dir`.
-fn check_output_descriptor(data_dir: &Path, descriptor: RawFd) -> Result<()> {
+/// Fails if `descriptor` may be open on a file of any network. An inode does not name its other hard links.
+fn check_output_descriptor(descriptor: RawFd) -> Result<()> {
     let link = Path::new("/proc/self/fd").join(descriptor.to_string());
     let (Ok(path), Ok(file)) = (link.read_link(), link.metadata()) else { return Ok(()) };
-    let is_hard_link = || {
-        let Ok(directory) = data_dir.canonicalize() else { return false };
-        DataDir::new(&directory).is_ok_and(|data_dir| contains_inode(&data_dir, &directory, &file))
-    };
-    ensure!(
-        !(file.is_file() && (is_network_file(&path) || is_hard_link())),
-        "cannot write {}: the file belongs to a network's data",
-        path.display()
-    );
+    if file.is_file() {
+        let (name, link_count) = (path.display(), file.nlink());
+        ensure!(!is_network_file(&path), "cannot write {name}: the file belongs to a network's data");
+        ensure!(
+            link_count <= 1,
+            "cannot write {name}: the file has {link_count} hard links, and it is unknown whether one belongs to a \
+             network's data; pass its path as FILE, which replaces only that link"
+        );
+    }
     Ok(())
 }
 
@@ -121,7 +106,7 @@ fn find_linked_descriptor(path: &Path) -> Option<RawFd> {
 /// Writes at the offset of `descriptor` and advances it, which a second `open` of its file would not do.
 #[expect(unsafe_code)]
 fn export_to_descriptor(data_dir: &Path, descriptor: RawFd) -> Result<AuditReport> {
-    check_output_descriptor(data_dir, descriptor)?;
+    check_output_descriptor(descriptor)?;
     // SAFETY: `find_linked_descriptor` found it open, and the process closes no descriptor that it has inherited.
     let descriptor = unsafe { BorrowedFd::borrow_raw(descriptor) };
     write_export(data_dir, File::from(descriptor.try_clone_to_owned().context("cannot write the export")?))
@@ -129,7 +114,7 @@ fn export_to_descriptor(data_dir: &Path, descriptor: RawFd) -> Result<AuditRepor
 
 /// The report goes to standard error, unless it would end up in a complete export that is named by a link.
 fn export_to_standard_output(arguments: &Arguments) -> Result<u8> {
-    check_output_descriptor(arguments.data_dir.get_path(), io::stdout().as_raw_fd())?;
+    check_output_descriptor(io::stdout().as_raw_fd())?;
     let report = write_export(arguments.data_dir.get_path(), BlockingStream(io::stdout().lock()))?;
     if report.verdict == Verdict::Passed && is_descriptor_link(&arguments.file, io::stderr()) {
         return Ok(report.get_exit_code());

@@ -74,6 +74,10 @@ fn newest_process_with_a_writer_key_supersedes_the_others() {
     let first_receipt = network.submit_bet("first");
     let _guard = runtime.enter();
     let client = start_client(&network, ProducerId(0), Box::new(|_| {}));
+    let keyed_request = create_request(Some("embedded"));
+    assert_eq!(client.enqueue_write(keyed_request.clone(), true).err(), Some(WriteError::UnindexedKey));
+    assert_eq!(runtime.block_on(client.submit_request(keyed_request)), Err(WriteError::UnindexedKey));
+    let client = client.with_own_key_index();
     runtime.block_on(client.submit_request(create_request(Some("embedded")))).unwrap();
 
     wait_until("the gateway is superseded", || !network.get_state().gateways[0].report.is_ready);
