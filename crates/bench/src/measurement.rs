@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until};
-use wildgate_control::{NetworkState, NodeState, Timeline};
+use wildgate_control::{Fault, NetworkState, NodeState, Timeline};
 use wildgate_node::get_unix_time_ms;
 use wildgate_sdk::{Client, Network};
 use wildgate_types::{Height, Position};
@@ -116,6 +116,14 @@ async fn sample_periodically(
 }
 
 impl Measurement {
+    /// A fault that started after the last receipt can still have delayed a draw.
+    pub fn add_later_faults(&mut self, later: Timeline) {
+        // The earlier entries have the reasons from before the heal.
+        let is_unfired = |fault: &Fault| later.unfired_faults.iter().any(|unfired| unfired.fault == *fault);
+        self.timeline.unfired_faults.retain(|unfired| is_unfired(&unfired.fault));
+        self.timeline.faults = later.faults;
+    }
+
     /// The validators that have been hostile at any time.
     pub fn list_hostile_validators(&self) -> BTreeSet<u16> {
         let is_hostile = |node: &&NodeState| !node.past_behaviors.is_empty();

@@ -133,7 +133,7 @@ async fn run_load(
             task_load.ledger.report_violation(format!("a draw failed its check: {error:#}"));
         }
     });
-    let measurement = measure_load(network, load).await?;
+    let mut measurement = measure_load(network, load).await?;
     let unsaved_count = load.statistics.lock().total.summarize_samples().missing_count;
     if unsaved_count > 0 {
         load.ledger.report_violation(format!("{unsaved_count} records have no receipt"));
@@ -150,6 +150,7 @@ async fn run_load(
         }
     }
     draw_task.abort();
+    measurement.add_later_faults(network.get_control().get_timeline().await?);
     Ok(measurement)
 }
 

@@ -140,3 +140,21 @@ fn bench_reports_its_readers_and_its_own_lag() {
         assert!(count.as_u64() > Some(0), "{readers}");
     }
 }
+
+#[test]
+fn a_fault_that_starts_while_bench_waits_for_its_draws_is_not_unfired() {
+    // The first stall keeps the draws pending until the second has started.
+    let scenario = "validators = 4\n[[faults]]\ntype = 'beacon_stall'\n\
+                    [[faults]]\ntype = 'beacon_stall'\nat = '8s'\nduration = '3s'\n\
+                    [[faults]]\ntype = 'beacon_stall'\nat = '1h'";
+    let network = TestNetwork::start_scenario(scenario);
+    let first_id = network.get_state().faults[0].id;
+    let (bench, mut progress) = start_bench(&network, "--rate 10 --duration 1s --workload draws");
+    assert!(progress.any(|line| line.unwrap().contains("waiting for the draws")));
+    wait_until("the second stall has started", || network.get_state().faults.len() == 2);
+    network.end_fault(first_id);
+
+    let report: Value = serde_json::from_str(&expect_success(bench.wait_with_output().unwrap())).unwrap();
+    assert_eq!(report["started_fault_count"], 2, "{report}");
+    assert_eq!(report["unfired_faults"].as_array().unwrap().len(), 1, "{report}");
+}
