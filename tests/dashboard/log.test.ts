@@ -192,6 +192,24 @@ test("the Draws tab follows new draws, and a draw leads to its parameters and it
   assert.equal(await rows.count(), 10);
 });
 
+test("a draw's row becomes ready while the keyboard's focus pauses the table", async () => {
+  const position = await network.runWithFault({ type: "beacon_stall" }, async () => {
+    const position = await client.submitDraw({ kind: "deal", data: {} }, "escape", {
+      type: "shuffle",
+      size: 52,
+      count: 5,
+    });
+    await clickButton(page, "Draws");
+    await page.getByRole("button", { name: `Show draw ${position}`, exact: true }).press("Enter");
+    await page.keyboard.press("Escape");
+    await page.getByText("Paused while you select a row.").waitFor();
+    await waitForRow("last", "pending");
+    return position;
+  });
+  await waitForRow("last", JSON.stringify((await client.waitForDraw(position)).outcome));
+  assert.equal(await page.locator(":focus").getAttribute("aria-label"), `Show draw ${position}`);
+});
+
 test("a forced draw is marked", async () => {
   const response = await fetch(`${descriptor.control_url}/v1/forced-draws`, {
     method: "POST",

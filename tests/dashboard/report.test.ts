@@ -27,12 +27,15 @@ interface Run {
   directory: string;
 }
 
-async function runShell(directory: string, script: string): Promise<Run> {
+async function runShell(directory: string, script: string, reportDirectory = "report"): Promise<Run> {
   await once(
     execFile("sh", ["-c", `wildgate() { "$0" "$@"; }; ${script}`, BINARY], { cwd: directory }),
     "close",
   );
-  const { page } = await openPage(browser, pathToFileURL(join(directory, "report/report.html")).href);
+  const { page } = await openPage(
+    browser,
+    pathToFileURL(join(directory, reportDirectory, "report.html")).href,
+  );
   return { page, directory };
 }
 
@@ -147,10 +150,22 @@ test("the repeat command of a resumed network keeps its scenario and the run's o
   const command = await first.page.locator("pre").innerText();
   assert.match(command, /--fail-on-inconclusive.*--report-dir report/);
   for (const preparation of ["true", "rm -r data"]) {
-    const { page } = await runShell(first.directory, `${preparation}; rm report/report.html; ${command}`);
+    const script = `${preparation}; rm -rf report/repeated-run; ${command}`;
+    const { page } = await runShell(first.directory, script, "report/repeated-run");
     assert.equal(await findFigure(page, "Hostile validators").innerText(), "1 of 4");
     assert.equal(await findFigure(page, "Records saved").innerText(), "2");
   }
+});
+
+test("a run that ends without a quorum claims neither a count of timeouts nor a beacon value", async () => {
+  const script = `"$0" draw --shuffle 52 --count 1; write; "$0" fault crash --validators 0,1; sleep 4`;
+  const { page } = await runScript("", script);
+  assert.match(await findFigure(page, "Views timed out").innerText(), /^(unknown|at least \d+)$/);
+  const readEndS = async (lane: string) => {
+    const title = await page.locator(`svg[aria-label="${lane}"] rect title`).last().textContent();
+    return Number(/ to ([\d.]+) s/.exec(title ?? "")?.[1]);
+  };
+  assert((await readEndS("beacon value")) < (await readEndS("no quorum")) - 1);
 });
 
 test("the log of a node that died is kept beside the report", async () => {

@@ -7,7 +7,9 @@
 //! If standard input is a terminal, the command stays in the process group of `run`. Otherwise it has its own.
 
 use std::ffi::OsString;
-use std::io::{self, IsTerminal};
+use std::fs::File;
+use std::io::{self, ErrorKind, IsTerminal, Write as _};
+use std::os::fd::{FromRawFd as _, RawFd};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, ExitCode, Stdio};
 
@@ -28,6 +30,9 @@ pub const KILL_REQUEST: Signal = Signal::USR1;
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// An inherited pipe, for the reason why the command could not be started
+    #[arg(long)]
+    error_descriptor: RawFd,
     #[arg(last = true, required = true)]
     command: Vec<OsString>,
 }
@@ -87,7 +92,7 @@ fn spawn_command(words: &[OsString]) -> Result<(Child, Option<Child>)> {
     set_parent_exit_signal(command.args(arguments), Signal::KILL);
     let describe_failure = || format!("cannot run {}", program.display());
     if !io::stdin().is_terminal() {
-        setpgid(None, None)?;
+        setpgid(None, None).context("setpgid failed").with_context(describe_failure)?;
         return Ok((command.process_group(0).spawn().with_context(describe_failure)?, None));
     }
     let probe = create_probe_command().spawn().with_context(describe_failure)?;
@@ -138,7 +143,23 @@ fn unblock_signals() {
     unsafe { libc::sigprocmask(libc::SIG_SETMASK, &std::mem::zeroed(), std::ptr::null_mut()) };
 }
 
+/// As a shell does: 127 for a command that does not exist, and 126 for any other that cannot be executed.
+fn convert_start_error(error: &anyhow::Error) -> u8 {
+    let is_missing =
+        error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == ErrorKind::NotFound);
+    if is_missing { 127 } else { 126 }
+}
+
+#[expect(unsafe_code)]
+fn take_error_pipe(descriptor: RawFd) -> Result<File> {
+    // SAFETY: `run` has left it open for this process, in which nothing else owns it.
+    let pipe = unsafe { File::from_raw_fd(descriptor) };
+    rustix::io::fcntl_setfd(&pipe, rustix::io::FdFlags::CLOEXEC)?;
+    Ok(pipe)
+}
+
 pub async fn run_reaper(arguments: Arguments) -> Result<ExitCode> {
+    let mut error_pipe = take_error_pipe(arguments.error_descriptor)?;
     let (mut stop_signals, mut child_exits) = (StopSignals::new()?, signal(SignalKind::child())?);
     let mut kill_requests = signal(SignalKind::from_raw(KILL_REQUEST.as_raw()))?;
     unblock_signals();
@@ -148,7 +169,14 @@ pub async fn run_reaper(arguments: Arguments) -> Result<ExitCode> {
         let _ = set_child_subreaper(Some(getpid()));
     }
     let run_group = get_process_group();
-    let (mut child, mut probe) = spawn_command(&arguments.command)?;
+    let (mut child, mut probe) = match spawn_command(&arguments.command) {
+        Ok(children) => children,
+        Err(error) => {
+            write!(error_pipe, "{error:#}")?;
+            return Ok(convert_start_error(&error).into());
+        }
+    };
+    drop(error_pipe);
     let (command_pid, mut is_signaled) = (Pid::from_child(&child), false);
     let mut job_control =
         run_group.filter(|_| probe.is_none()).and_then(|group| JobControl::open_terminal(group, command_pid));

@@ -9,6 +9,8 @@ use wildgate_report::is_forbidden_character;
 use crate::run_report::print_if_failed;
 
 pub const SCENARIO_FILE_NAME: &str = "repeat-scenario.toml";
+/// In the report directory. A repeated run reports there, and so keeps the report of the run that it repeats.
+const REPEAT_DIRECTORY_NAME: &str = "repeated-run";
 
 /// Removes `name VALUE` and `name=VALUE`, and appends the option again if it has a `value`.
 fn replace_option(options: &mut Vec<String>, name: &str, value: Option<String>) {
@@ -48,6 +50,9 @@ pub fn create_repeat_command(
     {
         replace_option(&mut options, "--scenario", Some(path));
     }
+    let repeat_directory =
+        report_directory.map(|directory| format_path(&directory.join(REPEAT_DIRECTORY_NAME)));
+    replace_option(&mut options, "--report-dir", repeat_directory);
     replace_option(&mut options, "--seed", Some(state.seed.to_string()));
     let words: Vec<_> = options.iter().chain(&command).map(|word| quote_word(word)).collect::<Result<_>>()?;
     Ok(format!("wildgate {}", words.join(" ")))

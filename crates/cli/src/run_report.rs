@@ -146,7 +146,8 @@ fn check_process(run: &FinishedRun, node: &NodeState) -> Option<Check> {
     };
     let (name, detail) =
         (format!("{} {}", node.role, node.index), format!("exited without a fault: {cause}{reference}"));
-    Some(Check { log_file, ..Check::new(CheckKind::Process, name, Verdict::Inconclusive, detail) })
+    let reason = Some(format!("A process ended without a fault: {name} ({cause})"));
+    Some(Check { log_file, reason, ..Check::new(CheckKind::Process, name, Verdict::Inconclusive, detail) })
 }
 
 pub fn create_report(run: &FinishedRun) -> Result<RunReport> {
@@ -173,7 +174,7 @@ pub fn create_report(run: &FinishedRun) -> Result<RunReport> {
             timeline: run.timeline.clone(),
             checks,
             log_record_count: run.audit.as_ref().map_or(0, |audit| audit.record_count),
-            interruption: run.interruption,
+            interruption: run.interruption.clone(),
             findings,
             failure_level: run.failure_level,
             failed_tests: run.failed_tests.clone(),

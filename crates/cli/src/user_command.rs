@@ -1,6 +1,8 @@
 //! The command of `wildgate run`: its environment, its signals and its exit.
 
 use std::ffi::OsString;
+use std::io::{self, PipeReader, PipeWriter};
+use std::os::fd::AsRawFd as _;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::time::Duration;
@@ -19,6 +21,10 @@ const KILL_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub enum CommandOutcome {
     Exited(u8),
+    NotStarted {
+        exit_code: u8,
+        cause: String,
+    },
     /// `wildgate run` received the signal.
     Interrupted(Signal),
     NetworkStopped,
@@ -33,10 +39,12 @@ pub fn convert_exit_status(status: ExitStatus) -> u8 {
     status.signal().map_or(status.code().unwrap_or(1) as u8, convert_signal)
 }
 
-fn spawn_reaper(words: &[OsString], network: &LaunchedNetwork) -> Result<Child> {
+fn spawn_reaper(words: &[OsString], network: &LaunchedNetwork, error_pipe: &PipeWriter) -> Result<Child> {
+    rustix::io::fcntl_setfd(error_pipe, rustix::io::FdFlags::empty())?;
     let descriptor = network.get_descriptor();
     let mut command = create_subcommand(REAPER_COMMAND);
     command
+        .arg(format!("--error-descriptor={}", error_pipe.as_raw_fd()))
         .arg("--")
         .args(words)
         .env("WILDGATE_URL", &descriptor.gateway_url)
@@ -47,6 +55,16 @@ fn spawn_reaper(words: &[OsString], network: &LaunchedNetwork) -> Result<Child> 
     command.envs(descriptor.write_token.iter().map(|token| (WRITE_TOKEN_VARIABLE, token)));
     set_parent_exit_signal(&mut command, KILL_REQUEST);
     Command::from(command).spawn().context("cannot start the command's parent process")
+}
+
+/// Call it after the reaper's exit, which closes `error_pipe`.
+fn read_outcome(status: ExitStatus, error_pipe: PipeReader) -> io::Result<CommandOutcome> {
+    let (exit_code, cause) = (convert_exit_status(status), io::read_to_string(error_pipe)?);
+    Ok(if cause.is_empty() {
+        CommandOutcome::Exited(exit_code)
+    } else {
+        CommandOutcome::NotStarted { exit_code, cause }
+    })
 }
 
 /// Sends `signal` unless `reaper` was reaped, and waits for its exit for at most `timeout`.
@@ -63,7 +81,9 @@ pub async fn run_user_command(
     network: &mut LaunchedNetwork,
     signals: &mut StopSignals,
 ) -> Result<CommandOutcome> {
-    let mut reaper = spawn_reaper(words, network)?;
+    let (error_reader, error_writer) = io::pipe().context("cannot create a pipe")?;
+    let mut reaper = spawn_reaper(words, network, &error_writer)?;
+    drop(error_writer);
     // A signal to the whole process tree can reach the supervisor first.
     let wait_for_stop = async {
         let _ = network.wait_for_stop().await;
@@ -75,7 +95,7 @@ pub async fn run_user_command(
             stop_reaper(&mut reaper, stop.signal, SIGNAL_GRACE_PERIOD).await;
             Ok(CommandOutcome::Interrupted(stop.signal))
         }
-        status = reaper.wait() => status.map(|status| CommandOutcome::Exited(convert_exit_status(status))),
+        status = reaper.wait() => status.and_then(|status| read_outcome(status, error_reader)),
         () = wait_for_stop => Ok(CommandOutcome::NetworkStopped),
     };
     stop_reaper(&mut reaper, KILL_REQUEST, KILL_TIMEOUT).await;

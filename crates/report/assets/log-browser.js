@@ -78,8 +78,9 @@ function getIndexName() {
   return selection.name === "heights" ? "height" : "position";
 }
 
-function renderTable({ name, items }) {
-  const columns = Object.entries(COLUMNS[name]);
+function renderTable(current, items = current.items) {
+  current.shownItems = items;
+  const columns = Object.entries(COLUMNS[current.name]);
   const createCell = (item, [label, getContent]) =>
     createElement("td", { dataset: { label } }, getContent(item));
   const createRow = (item) => createElement("tr", {}, ...columns.map((column) => createCell(item, column)));
@@ -106,9 +107,19 @@ function isPaused() {
   return isFollowing() && getElement("log-rows").matches(":has(:focus-visible), :has(button:hover)");
 }
 
+/** The rows that are shown stay, and each draw among them gets its present status. */
+async function refreshPausedRows(current) {
+  renderControls("Paused while you select a row.");
+  const { name, shownItems: items } = current;
+  if (name !== "draws" || items.every((draw) => draw.status !== "pending")) return;
+  const page = await readItems(name, getIndex(items[0]), items.length, current).catch(() => null);
+  if (page?.items.length === items.length && current === selection && current.shownItems === items)
+    renderTable(current, page.items);
+}
+
 export async function refreshLog() {
   const current = selection;
-  if (isPaused()) return renderControls("Paused while you select a row.");
+  if (isPaused()) return refreshPausedRows(current);
   // One read at a time, because a search appends to the previous result.
   current.read ??= readPage(current)
     .then((page) => Object.assign(current, page))

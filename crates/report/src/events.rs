@@ -190,12 +190,13 @@ pub(crate) fn classify_beacon(sample: &Sample, history: &RunHistory) -> Option<B
     })
 }
 
-/// A sample without a height keeps the state of the one before, as the chain does.
+/// A sample without a height stays `Missing`, as the chain does. It shows no value, since no draw resolves in it.
 fn list_beacon_events(history: &RunHistory) -> Vec<TimelineEvent> {
     let mut spans = Vec::<(BeaconCondition, Range<u64>)>::new();
     for sample in &history.samples {
         match (classify_beacon(sample, history), spans.last_mut()) {
-            (condition, Some((last, span_ms))) if condition.is_none_or(|new| new == *last) => {
+            (None, Some((BeaconCondition::Missing, span_ms))) => span_ms.end = sample.end_ms,
+            (Some(new), Some((last, span_ms))) if new == *last && span_ms.end == sample.start_ms => {
                 span_ms.end = sample.end_ms;
             }
             (condition, _) => spans.extend(condition.map(|new| (new, sample.start_ms..sample.end_ms))),
@@ -248,6 +249,16 @@ mod tests {
         assert_eq!(list_missing_spans(timeline.clone()), [(3_000, 5_000)]);
         timeline.faults.push(create_fault(Effect::BeaconStall { release_backlog: true }, 0..3, 0));
         assert_eq!(list_missing_spans(timeline), [(0, 2_000), (3_000, 5_000)]);
+    }
+
+    #[test]
+    fn beacon_value_is_drawn_only_while_heights_commit() {
+        let mut timeline = create_timeline(6);
+        for (sample, height_count) in timeline.samples.iter_mut().zip([3, 3, 0, 3, 0, 0]) {
+            (sample.height_count, sample.missing_beacon_height_count) = (height_count, 0);
+        }
+        let events = list_beacon_events(&RunHistory::new(timeline, 0, BeaconMode::Periodic));
+        assert_eq!(Vec::from_iter(events.into_iter().map(|event| event.span_ms)), [0..2_000, 3_000..4_000]);
     }
 
     #[test]

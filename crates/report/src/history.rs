@@ -78,10 +78,14 @@ pub(crate) fn describe_count(count: Option<u64>) -> String {
 
 /// The attempts to write that ended without a receipt. A gateway that is down cannot count its own.
 pub(crate) fn describe_failed_writes(failed_count: u64, outages: &[Outage]) -> String {
-    match (failed_count, outages.iter().any(|outage| is_gateway_outage(&outage.cause))) {
-        (_, false) => failed_count.to_string(),
+    describe_observed_count(failed_count, outages.iter().any(|outage| is_gateway_outage(&outage.cause)))
+}
+
+fn describe_observed_count(count: u64, is_lower_bound: bool) -> String {
+    match (count, is_lower_bound) {
+        (_, false) => count.to_string(),
         (0, true) => "unknown".to_owned(),
-        (_, true) => format!("at least {failed_count}"),
+        (_, true) => format!("at least {count}"),
     }
 }
 
@@ -142,6 +146,17 @@ fn classify_turn(turn: LeaderTurn, faults: &[(&FaultRecord, Range<u64>)]) -> Opt
 }
 
 impl RunHistory {
+    /// Only a committed height shows the timeouts before it.
+    pub(crate) fn describe_view_timeouts(&self, timeout_count: u64) -> String {
+        let last_commit = self.samples.iter().rfind(|sample| sample.height_count > 0);
+        let last_commit_ms = last_commit.map_or(0, |sample| sample.end_ms);
+        let is_after_last_commit = |outage: &Outage| {
+            matches!(outage.cause, OutageCause::NoQuorum { .. })
+                && outage.end_ms.is_none_or(|end_ms| end_ms > last_commit_ms)
+        };
+        describe_observed_count(timeout_count, self.outages.iter().any(is_after_last_commit))
+    }
+
     /// What has not ended counts up to `now_ms`. The time in which outages overlap counts once.
     pub(crate) fn measure_outage_ms(&self, now_ms: u64, is_counted: fn(&OutageCause) -> bool) -> u64 {
         let mut outages = Vec::from_iter(self.outages.iter().filter(|outage| is_counted(&outage.cause)));

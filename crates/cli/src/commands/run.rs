@@ -10,6 +10,7 @@ use anyhow::{Result, anyhow};
 use rustix::process::Signal;
 use wildgate_audit::{AuditReport, audit_run};
 use wildgate_control::{ConfirmedBlock, DataDir, LaunchedNetwork, StopSignals};
+use wildgate_node::process_limits::explain_process_limit;
 use wildgate_node::raise_descriptor_limit;
 use wildgate_report::{CheckKind, FailureLevel, Interruption, RunReport, Verdict};
 use wildgate_types::Height;
@@ -120,6 +121,9 @@ async fn run_and_audit(
     let (command_exit_code, interruption, mut stop_signal) =
         match run_user_command(&arguments.command, network, signals).await? {
             CommandOutcome::Exited(exit_code) => (exit_code, None, None),
+            CommandOutcome::NotStarted { exit_code, cause } => {
+                (exit_code, Some(Interruption::NotStarted(explain_process_limit(cause))), None)
+            }
             CommandOutcome::Interrupted(signal) => {
                 print_diagnostic(format_args!("wildgate: interrupted by signal {}", signal.as_raw()));
                 (convert_signal(signal.as_raw()), Some(Interruption::Signal(signal.as_raw())), Some(signal))

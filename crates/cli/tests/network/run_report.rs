@@ -42,8 +42,16 @@ fn passed_run_reports_its_records_latency_and_hostile_actions() {
 
     let words = shlex::split(report["repeat_command"].as_str().unwrap()).unwrap();
     let seed = report["seed"].to_string();
-    let options =
-        ["--scenario", "my scenario.toml", "--validators", "4", "--report-dir", "report", "--seed", &seed];
+    let options = [
+        "--scenario",
+        "my scenario.toml",
+        "--validators",
+        "4",
+        "--report-dir",
+        "report/repeated-run",
+        "--seed",
+        &seed,
+    ];
     assert_eq!((&words[2..10], words[13].as_str()), (&options.map(String::from)[..], script));
 }
 
@@ -114,4 +122,35 @@ fn unusable_report_directory_is_refused_before_the_command_runs() {
         .unwrap();
     assert!(output.stdout.is_empty());
     expect_failure(output, "--report-dir");
+}
+
+#[test]
+fn repeat_command_keeps_the_report_of_the_failure() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_, report) =
+        run_script(directory.path(), "seed = 7", "test -e has_run || { touch has_run; exit 1; }");
+    let words = shlex::split(report["repeat_command"].as_str().unwrap()).unwrap();
+    let _permit = acquire_permit();
+    expect_success(create_command(&[]).args(&words[1..]).current_dir(&directory).output().unwrap());
+    for (path, expected_code) in [("report/report.json", 1), ("report/repeated-run/report.json", 0)] {
+        let report: Value =
+            serde_json::from_slice(&std::fs::read(directory.path().join(path)).unwrap()).unwrap();
+        assert_eq!(report["command_exit_code"], expected_code, "{path}");
+    }
+}
+
+#[test]
+fn command_that_cannot_be_started_is_not_said_to_have_exited() {
+    let (_permit, directory) = (acquire_permit(), tempfile::tempdir().unwrap());
+    std::fs::write(directory.path().join("notes.txt"), "").unwrap();
+    for (program, expected_code, cause) in
+        [("./absent", 127, "No such file"), ("./notes.txt", 126, "Permission denied")]
+    {
+        let mut command = create_command(&["run", "--validators", "4", "--json", "--", program]);
+        let output = command.current_dir(&directory).output().unwrap();
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(output.status.code(), Some(expected_code));
+        assert_eq!(report["reason"], "Your command could not be started.");
+        expect_failure(output, &format!("the command was not started: cannot run {program}: {cause}"));
+    }
 }

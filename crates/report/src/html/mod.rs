@@ -132,7 +132,7 @@ fn render_figures(report: &RunReport, total: &Sample) -> Markup {
         ("Records saved", report.record_count.to_string(), false),
         ("Failed writes", failed_writes.clone(), failed_writes != "0"),
         ("Longest wait", longest_wait, false),
-        ("Views timed out", total.view_timeout_count.to_string(), false),
+        ("Views timed out", report.history.describe_view_timeouts(total.view_timeout_count), false),
         ("Late draws", describe_count(report.late_draw_count), report.late_draw_count != Some(0)),
     ];
     let forced = (report.forced_draw_count != Some(0))

@@ -65,8 +65,10 @@ impl Check {
 }
 
 /// Why the command did not run to its own end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Interruption {
+    /// With the error of the attempt.
+    NotStarted(String),
     Signal(i32),
     NetworkStopped,
 }
@@ -74,6 +76,10 @@ pub enum Interruption {
 pub(super) fn check_command(exit_code: i32, interruption: Option<Interruption>) -> Check {
     let create_check = |verdict, detail: String| Check::new(CheckKind::Command, "exit code", verdict, detail);
     match interruption {
+        Some(Interruption::NotStarted(cause)) => {
+            create_check(Verdict::Failed, format!("the command was not started: {cause}"))
+                .with_reason("Your command could not be started")
+        }
         Some(Interruption::Signal(signal)) => {
             create_check(Verdict::Failed, format!("signal {signal} interrupted the command"))
                 .with_reason(format!("Signal {signal} interrupted the run before your command finished"))
@@ -141,26 +147,39 @@ pub(crate) fn sort_by_severity(checks: &[Check]) -> Vec<&Check> {
     checks
 }
 
+fn explain_check(check: &Check) -> String {
+    let name = &check.name;
+    check.reason.clone().unwrap_or_else(|| match (check.kind, check.verdict) {
+        (CheckKind::Promise, Verdict::Failed) => format!("The network broke a promise: {name}"),
+        (CheckKind::Promise, _) => format!("The audit could not check a promise: {name}"),
+        (CheckKind::Command, _) => "Your command failed".to_owned(),
+        (CheckKind::Process, _) => format!("A process ended without a fault: {name}"),
+        _ => "A fault never fired, so the run did not test it".to_owned(),
+    })
+}
+
+/// A lost process comes first, because it can make a correct command fail, as when the disk is full.
+fn explain_failed_command(checks: &[Check]) -> String {
+    let find_problem =
+        |kind| checks.iter().find(|check| check.kind == kind && check.verdict != Verdict::Passed);
+    match (find_problem(CheckKind::Process), find_problem(CheckKind::Promise)) {
+        (Some(process), _) => format!("{}. That may be why your command failed", explain_check(process)),
+        (None, Some(_)) => "Your command failed".to_owned(),
+        (None, None) => "Your command failed; the network kept every promise".to_owned(),
+    }
+}
+
 pub(super) fn explain_verdict(
     checks: &[Check],
     findings: &FindingList,
     failure_level: FailureLevel,
 ) -> String {
-    let has_kept_promises =
-        checks.iter().all(|check| check.kind != CheckKind::Promise || check.verdict == Verdict::Passed);
     let most_severe = sort_by_severity(checks).into_iter().find(|check| check.verdict != Verdict::Passed);
-    let reason = match most_severe.map(|check| (check.kind, check.verdict, &check.name)) {
+    let reason = match most_severe {
         None => "Your command passed, and the network kept every promise".to_owned(),
-        Some((CheckKind::Promise, Verdict::Failed, name)) => format!("The network broke a promise: {name}"),
-        Some((CheckKind::Promise, _, name)) => format!("The audit could not check a promise: {name}"),
-        Some((CheckKind::Command, Verdict::Failed, _)) if has_kept_promises => {
-            "Your command failed; the network kept every promise".to_owned()
-        }
-        Some((CheckKind::Command, Verdict::Failed, _)) => "Your command failed".to_owned(),
-        Some((CheckKind::Process, _, name)) => format!("A process ended without a fault: {name}"),
-        Some(_) => "A fault never fired, so the run did not test it".to_owned(),
+        Some(Check { kind: CheckKind::Command, reason: None, .. }) => explain_failed_command(checks),
+        Some(check) => explain_check(check),
     };
-    let reason = most_severe.and_then(|check| check.reason.clone()).unwrap_or(reason);
     let counts = [(findings.count_findings(), "finding"), (findings.count_suspected(), "suspected finding")];
     let counts =
         counts.into_iter().filter(|(count, _)| *count > 0).map(|(count, noun)| format_count(count, noun));
