@@ -51,9 +51,14 @@ pub(crate) fn parse_host(host: &str) -> Result<String> {
 pub fn read_token_variable(name: &str) -> Result<Option<String>> {
     let value = std::env::var_os(name).unwrap_or_default();
     let token = value.to_string_lossy().trim().to_owned();
-    ensure!(
-        token.chars().all(|character| character.is_ascii_graphic()),
-        "{name} has a space or a character that is not printable ASCII"
-    );
+    if let Some((index, character)) =
+        token.chars().enumerate().find(|(_, character)| !character.is_ascii_graphic())
+    {
+        let code_point = u32::from(character);
+        anyhow::bail!(
+            "character {} of {name} is U+{code_point:04X}; expected printable ASCII without spaces",
+            index + 1
+        );
+    }
     Ok((!token.is_empty()).then_some(token))
 }

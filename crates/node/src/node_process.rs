@@ -116,12 +116,13 @@ pub fn send_descriptors(
     socket: &UnixStream,
     descriptors: [BorrowedFd<'_>; DESCRIPTOR_COUNT],
     gateway_files: &[impl AsFd],
-) -> io::Result<()> {
+) -> Result<()> {
     let descriptors = Vec::from_iter(descriptors.into_iter().chain(gateway_files.iter().map(AsFd::as_fd)));
     let mut space = [MaybeUninit::uninit(); ANCILLARY_BYTES];
     let mut ancillary = SendAncillaryBuffer::new(&mut space);
     ancillary.push(SendAncillaryMessage::ScmRights(&descriptors));
-    rustix::net::sendmsg(socket, &[IoSlice::new(&[0])], &mut ancillary, SendFlags::NOSIGNAL)?;
+    rustix::net::sendmsg(socket, &[IoSlice::new(&[0])], &mut ancillary, SendFlags::NOSIGNAL)
+        .context("sendmsg(SCM_RIGHTS) failed")?;
     Ok(())
 }
 
@@ -130,7 +131,7 @@ fn receive_descriptors(socket: &UnixStream) -> Result<([OwnedFd; DESCRIPTOR_COUN
     let mut space = [MaybeUninit::uninit(); ANCILLARY_BYTES];
     let mut ancillary = RecvAncillaryBuffer::new(&mut space);
     rustix::net::recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut ancillary, RecvFlags::CMSG_CLOEXEC)
-        .context("standard input is not a supervisor's socket")?;
+        .context("recvmsg failed on standard input, which must be a supervisor's socket")?;
     let mut descriptors: Vec<OwnedFd> = match ancillary.drain().next() {
         Some(RecvAncillaryMessage::ScmRights(descriptors)) => descriptors.collect(),
         _ => Vec::new(),
@@ -152,11 +153,12 @@ pub async fn run_node(run_role: impl AsyncFnOnce(NodeContext) -> Result<()>) -> 
     // First, because a change of the user id clears the parent death signal.
     crate::ownership::restore_network_owner()?;
     // This also kills a paused node. If the supervisor died earlier, the socket is already closed.
-    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))
+        .context("prctl(PR_SET_PDEATHSIG) failed")?;
     // With a handler, a write beyond RLIMIT_FSIZE fails with an error that names the file.
     let _file_size_signal = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
     // The name would otherwise be `exe`, from /proc/self/exe.
-    rustix::thread::set_name(c"wildgate")?;
+    rustix::thread::set_name(c"wildgate").context("prctl(PR_SET_NAME) failed")?;
     let socket = Arc::new(UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?));
     set_progress_socket(Arc::clone(&socket));
     let (print_panic, hook_socket) = (std::panic::take_hook(), Arc::clone(&socket));

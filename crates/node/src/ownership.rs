@@ -24,7 +24,13 @@ pub fn switch_to_network_owner(data_dir: &DataDir) -> Result<()> {
     if history.uid() == 0 || history.uid() != directory.uid() {
         return Ok(());
     }
-    setegid(history.gid().into()).and_then(|()| seteuid(history.uid().into())).with_context(|| {
+    let result = setegid(history.gid().into()).and_then(|()| seteuid(history.uid().into()));
+    // Root can lack the capability. It needs none on a mount that reports one owner for every file, as CIFS does.
+    let read_new_owner = || tempfile::tempfile_in(data_dir.get_path())?.metadata().map(|file| file.uid());
+    if result.is_err() && read_new_owner().is_ok_and(|uid| uid == history.uid()) {
+        return Ok(());
+    }
+    result.with_context(|| {
         format!("cannot switch to user {}, who owns {}", history.uid(), data_dir.get_path().display())
     })
 }

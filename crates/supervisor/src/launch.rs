@@ -94,7 +94,7 @@ pub fn run_supervisor() -> std::pin::Pin<Box<dyn Future<Output = Result<()>>>> {
 
 async fn serve_as_supervisor() -> Result<()> {
     let mut signals = StopSignals::new()?;
-    let input = pipe::Receiver::from_owned_fd(rustix::io::dup(std::io::stdin())?)
+    let input = pipe::Receiver::from_owned_fd(rustix::io::dup(std::io::stdin()).context("dup failed")?)
         .context("standard input is not a launcher's pipe")?;
     let mut launcher = Launcher { lines: BufReader::new(input).lines(), expects_snapshot: false };
     let request: LaunchRequest =
@@ -105,7 +105,7 @@ async fn serve_as_supervisor() -> Result<()> {
         .transpose()?;
     // Terminal signals then reach only the launcher, and a detached network survives its terminal.
     // Under some versions of gVisor the call returns 0, which `rustix` takes for a process id.
-    nix::unistd::setsid()?;
+    nix::unistd::setsid().context("setsid failed")?;
     let (supervisor, listener) =
         prepare_supervisor(&request).await.inspect_err(|error| send_launch_result(Err(error)))?;
     let result = tokio::select! {

@@ -367,7 +367,7 @@ impl NodeTask {
         let (trace, trace_file, trace_config) = (self.environment.trace)
             .create_buffer(identity, self.directive.is_launch_complete)
             .context("cannot create the trace buffer")?;
-        let (socket, child_socket) = UnixStream::pair()?;
+        let (socket, child_socket) = UnixStream::pair().context("socketpair failed")?;
         send_descriptors(
             &socket,
             [self.listeners.peer.as_fd(), self.listeners.http.as_fd(), lock.as_fd(), trace_file.as_fd()],

@@ -26,7 +26,7 @@ mod verify;
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use crate::command_reaper;
 
@@ -153,7 +153,8 @@ fn block_on(future: impl Future<Output = Result<ExitCode>>) -> Result<ExitCode> 
     let runtime = tokio::runtime::Builder::new_current_thread()
         .thread_keep_alive(wildgate_node::BLOCKING_THREAD_KEEP_ALIVE)
         .enable_all()
-        .build()?;
+        .build()
+        .context("cannot start the event loop, which needs epoll_create1, eventfd2 and socketpair")?;
     let result = runtime.block_on(future);
     // A pending read of standard input cannot be cancelled, and must not delay the exit.
     runtime.shutdown_background();

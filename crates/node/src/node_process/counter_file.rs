@@ -20,7 +20,10 @@ type Bucket = [[[u8; 8]; 2]; BUCKET_ENTRY_COUNT];
 
 /// An empty file that lasts until its last descriptor is closed. No disk fault affects it.
 pub fn create_memory_file() -> io::Result<File> {
-    Ok(memfd_create(c"wildgate", MemfdFlags::CLOEXEC)?.into())
+    let descriptor = memfd_create(c"wildgate", MemfdFlags::CLOEXEC);
+    Ok(descriptor
+        .map_err(|errno| io::Error::new(errno.kind(), format!("memfd_create failed: {errno}")))?
+        .into())
 }
 
 /// The file's length sets the number of buckets. `RLIMIT_FSIZE` also applies to a file in memory.
