@@ -6,6 +6,7 @@ use std::path::Path;
 use wildgate_audit::{LateDraw, Promise, Verdict, audit_data_dir, audit_export};
 use wildgate_control::DataDir;
 use wildgate_control::history::MachineHistory;
+use wildgate_node::receipt_file::{ReceiptFile, record_boot};
 use wildgate_payload::seal_batch;
 use wildgate_storage::{LOG_FILE_NAME, Log};
 use wildgate_types::{
@@ -296,6 +297,10 @@ fn votes_without_a_proof_are_no_receipt_only_if_proofs_were_fsynced_and_no_log_i
         history.write_to(&data_dir).unwrap();
         audit_data_dir(directory.path()).unwrap().verdict
     };
+    assert_eq!(run_audit(true), Verdict::Inconclusive, "the gateway has no receipt.bin");
+    let gateway_dir = data_dir.get_node_dir(Peer::Producer(ProducerId(0)));
+    fs::create_dir_all(&gateway_dir).unwrap();
+    ReceiptFile::open(&gateway_dir).and_then(|_| record_boot(&gateway_dir)).unwrap();
     assert_eq!((run_audit(true), run_audit(false)), (Verdict::Passed, Verdict::Inconclusive));
     MachineHistory { has_durable_proofs: false, was_ready: true, ..MachineHistory::new() }
         .write_to(&data_dir)
