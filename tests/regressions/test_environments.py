@@ -35,7 +35,8 @@ def test_full_disk_blames_command(stack, tmp_path):
     environment = os.environ | {"TMPDIR": str(mount_tmpfs(stack, tmp_path / "disk", "8m"))}
     command = [BINARY, "run", "--validators", 4, "--json", "--", "sh", "-c", script, BINARY, records_path]
     reason = json.loads(run_process(*command, env=environment).stdout)["reason"]
-    assert "No space left" in reason and "kept every promise" not in reason, reason
+    assert "No space left" in reason, reason
+    assert "kept every promise" not in reason, reason
 
 
 @pytest.mark.needs("root", "bindfs", "setpriv")
@@ -82,13 +83,15 @@ def test_stream_behind_nginx(stack, tmp_path, start_network, scenario):
 def test_failed_launch_names_the_refused_call(call):
     sandbox = ["strace", "-f", "-o", os.devnull, "-e", f"trace={call}", "-e", f"inject={call}:error=EPERM"]
     result = run_process(*sandbox, BINARY, "run", "--validators", 4, "--", "true")
-    assert result.returncode == 1 and call in result.stderr, result.stderr
+    assert result.returncode == 1, result.stderr
+    assert call in result.stderr, result.stderr
 
 
 def test_failed_launch_names_the_character_of_a_token(create_network):
     network = create_network(environment={"WILDGATE_CONTROL_TOKEN": "secret\u200btoken"})
     error = network.launch_nodes("--validators", 4).stderr
-    assert "character 7 of WILDGATE_CONTROL_TOKEN is U+200B" in error and "secret" not in error, error
+    assert "character 7 of WILDGATE_CONTROL_TOKEN is U+200B" in error, error
+    assert "secret" not in error, error
 
 
 def test_if_match_is_ignored(network):
