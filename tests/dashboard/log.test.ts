@@ -193,7 +193,7 @@ test("the Draws tab follows new draws, and a draw leads to its parameters and it
 });
 
 test("a draw's row becomes ready while the keyboard's focus pauses the table", async () => {
-  const position = await network.runWithFault({ type: "beacon_stall" }, async () => {
+  const position = await network.runWithFault({ type: "beacon_stall", operators: [0, 1, 2] }, async () => {
     const position = await client.submitDraw({ kind: "deal", data: {} }, "escape", {
       type: "shuffle",
       size: 52,
