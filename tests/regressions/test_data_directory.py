@@ -10,6 +10,7 @@ import time
 import pytest
 
 from harness.conditions import repeat_in_background, require_setup, wait_until
+from harness.copies import assert_launch_is_refused
 from harness.disks import mount_fuse
 from harness.network import Network
 from harness.processes import BINARY, REPOSITORY, is_running, kill_at_exit, run_process, run_tool, start_process
@@ -162,8 +163,10 @@ def test_running_copy_does_not_start(tmp_path, start_network, create_network):
     network.stop_nodes()
     shutil.unpack_archive(tmp_path / "backup.tgz", copy.directory)
 
-    copy.assert_launch()
-    assert copy.get_status()["record_count"] >= expected_count
+    assert_launch_is_refused(copy, "cannot be proven complete")
+    restored = create_network("restored")
+    restored.assert_launch("--from", copy.directory)
+    assert restored.get_status()["record_count"] >= expected_count
 
 
 def test_failed_copy_blocks_directory(network, create_network):
@@ -325,11 +328,21 @@ def restore_backup_with_wipe(network, backup_path, fault, stop_network):
     shutil.copytree(backup_path, network.directory, dirs_exist_ok=True)
 
 
-@pytest.mark.open_bug("the launch has undone the restore")
-def test_restore_of_killed_network_keeps_log_of_wiped_node(network, tmp_path):
-    restore_backup_with_wipe(network, tmp_path / "backup", ["gateway_crash"], network.kill_nodes)
+def assert_restore_is_repeated(network, backup_path, expected_values):
+    """The launch must refuse the later log. As its error says, the backup is then restored into the empty directory."""
+    assert_launch_is_refused(network, "as after a restore over later files")
+    shutil.rmtree(network.directory)
+    shutil.copytree(backup_path, network.directory)
     network.assert_launch()
-    assert network.read_values() == list(range(10)), "the launch has undone the restore"
+    assert network.read_values() == expected_values
+
+
+def test_restore_of_killed_network_keeps_log_of_wiped_node(network, create_network, tmp_path):
+    restore_backup_with_wipe(network, tmp_path / "backup", ["gateway_crash"], network.kill_nodes)
+    assert_launch_is_refused(network, "cannot be proven complete")
+    restored = create_network("restored")
+    restored.assert_launch("--from", tmp_path / "backup")
+    assert restored.read_values() == list(range(10))
 
 
 def test_audit_of_restored_killed_network_reports_loss(start_network, tmp_path):
@@ -345,9 +358,7 @@ def test_audit_of_restored_killed_network_reports_loss(start_network, tmp_path):
     network.stop_nodes()
     shutil.copytree(tmp_path / "backup", network.directory, dirs_exist_ok=True)
     assert network.run_command("audit").returncode == 2
-    network.assert_launch()
-    assert network.read_values() == list(range(3))
-    network.assert_command("audit")
+    assert_launch_is_refused(network, "cannot be proven complete")
 
 
 @pytest.mark.parametrize("fault", [["gateway_crash"], ["crash", "--validators", 3]], ids=["gateway", "validator"])
@@ -355,12 +366,11 @@ def test_restore_keeps_log_of_wiped_node(start_network, tmp_path, fault):
     network = start_network(validator_count=8)
     restore_backup_with_wipe(network, tmp_path / "backup", fault, network.stop_nodes)
     assert network.run_command("audit").returncode == 2
-    network.assert_launch()
-    assert network.read_values() == list(range(10))
+    assert_restore_is_repeated(network, tmp_path / "backup", list(range(10)))
     network.assert_command("audit")
 
 
-@pytest.mark.parametrize("is_killed", [False, pytest.param(True, marks=pytest.mark.open_bug("has undone the restore"))])
+@pytest.mark.parametrize("is_killed", [False, True])
 def test_restore_keeps_log_of_node_wiped_before_resume(start_network, tmp_path, is_killed):
     def save_on_all_validators(values):
         network.require_command("heal")
@@ -380,9 +390,7 @@ def test_restore_keeps_log_of_node_wiped_before_resume(start_network, tmp_path, 
     save_on_all_validators(range(5, 15))
     network.stop_nodes()
     shutil.copytree(tmp_path / "backup", network.directory, dirs_exist_ok=True)
-    result = network.launch_nodes()
-    assert result.returncode == 0, f"the launch has undone the restore, and failed: {result.stderr}"
-    assert network.read_values() == list(range(5)), "the launch has undone the restore"
+    assert_restore_is_repeated(network, tmp_path / "backup", list(range(5)))
 
 
 def test_restore_keeps_log_of_read_only_gateway(network, tmp_path):
@@ -393,8 +401,7 @@ def test_restore_keeps_log_of_read_only_gateway(network, tmp_path):
         network.stop_nodes()
 
     restore_backup_with_wipe(network, tmp_path / "backup", ["gateway_crash"], stop_without_log)
-    network.assert_launch()
-    assert network.read_values() == list(range(10))
+    assert_restore_is_repeated(network, tmp_path / "backup", list(range(10)))
 
 
 def test_restore_keeps_log_of_unstarted_node(start_network, tmp_path):
@@ -413,6 +420,8 @@ def test_restore_keeps_log_of_unstarted_node(start_network, tmp_path):
     run_healed(range(60))
     network.stop_nodes()
     shutil.copytree(tmp_path / "backup", network.directory, dirs_exist_ok=True)
+    assert_restore_is_repeated(network, tmp_path / "backup", [])
+    network.stop_nodes()
     run_healed(range(3))
     assert network.read_values() == list(range(3))
     network.assert_command("audit")

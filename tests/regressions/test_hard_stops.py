@@ -172,9 +172,10 @@ def test_kill_after_rollback_and_wipe_loses_records(start_network, create_networ
     shutil.copytree(network.directory, copies[0].directory, ignore=shutil.ignore_patterns("*partial"))
     network.kill_nodes()
     shutil.copytree(network.directory, copies[1].directory)
-    for target in (network, *copies):
-        shutil.rmtree(target.directory / "gateways")
-        target.assert_launch()
+    for source in (network, *copies):
+        shutil.rmtree(source.directory / "gateways")
+        target = network if source is network else create_network(f"{source.directory.name}-restored")
+        target.assert_launch(*(() if source is network else ("--from", source.directory)))
         assert target.read_values() == list(range(60))
         target.stop_nodes()
 
@@ -183,8 +184,7 @@ def test_audit_reads_height_of_copy(network, create_network):
     network.save_values(range(3))
     network.kill_nodes()
     copy = create_network("copy")
-    shutil.copytree(network.directory, copy.directory)
-    copy.start_nodes()
+    copy.start_nodes("--from", network.directory, "--port", network.get_url().rpartition(":")[2])
     require_setup(copy.get_url() == network.get_url(), "the copy has another gateway port")
     copy.save_values(range(5))
     network.assert_command("audit")

@@ -26,9 +26,15 @@ def copy_backups(machines, directory):
         shutil.copytree(directory / "backups" / machine.name, machine.directory)
 
 
-def restart_machines(cluster, change_files):
+def stop_machines(cluster):
+    """Only the backup of a cleanly stopped machine starts."""
     for machine in cluster.machines:
+        machine.require_command("down", "--local")
         machine.kill_processes()
+
+
+def restart_machines(cluster, change_files):
+    stop_machines(cluster)
     change_files()
     cluster.start_machines(cluster.machines)
 
@@ -119,8 +125,7 @@ def test_export_of_restored_validator_host_lacks_records(create_cluster, tmp_pat
     cluster = start_single_validator_host(create_cluster)
     validator_machine, gateway_machine = cluster.machines
     cluster.save_values(range(3))
-    for machine in cluster.machines:
-        machine.kill_processes()
+    stop_machines(cluster)
     save_backups(cluster.machines, tmp_path)
 
     def restore_backups(machines):
@@ -136,7 +141,8 @@ def test_export_of_restored_validator_host_lacks_records(create_cluster, tmp_pat
         cluster.start_machines([gateway_machine])
     else:
         cluster.require_command("fault", "gateway_crash")
-        restore_backups([validator_machine])
+        copy_backups([validator_machine], tmp_path)
+        assert "an earlier backup" in str(validator_machine.boot_machine())
     assert validator_machine.run_command("export", tmp_path / "log.jsonl").returncode != 0, "the export lacks records"
 
     restore_backups(cluster.machines)
@@ -145,16 +151,39 @@ def test_export_of_restored_validator_host_lacks_records(create_cluster, tmp_pat
     cluster.assert_command("audit")
 
 
-def test_restored_host_overtakes_last_receipt(create_cluster, tmp_path):
+@pytest.mark.parametrize("is_witness_late", [False, True])
+def test_partial_restore_confirms_positions_again(create_cluster, tmp_path, is_witness_late):
     """Gateway 0 is restored with the validators. Gateway 1 is not, and its machine reboots."""
     cluster = start_single_validator_host(create_cluster, gateway_count=2)
-    restored_machines = cluster.machines[:2]
-    restart_machines(cluster, lambda: save_backups(restored_machines, tmp_path))
+    validator_machine, restored_gateway_machine, witness = cluster.machines
+    restart_machines(cluster, lambda: save_backups(cluster.machines[:2], tmp_path))
     cluster.wait_for_ready()
-    height = [cluster.save_records(index=1) for _ in range(5)][-1]["height"]
-    restart_machines(cluster, lambda: copy_backups(restored_machines, tmp_path))
-    require_setup(wait_until(lambda: cluster.retry_write().require_body()["height"] > height + 20, 60), "no commits")
-    assert cluster.machines[0].run_command("audit").returncode == 1, "the audit passes without confirmed records"
+    for _ in range(5):
+        cluster.save_records(index=1)
+    witness.kill_processes()
+    copy_backups(cluster.machines[:2], tmp_path)
+    cluster.start_machines([restored_gateway_machine])
+    if is_witness_late:
+        cluster.start_machines([validator_machine])
+        assert cluster.retry_write(timeout_s=5, attempt_timeout_s=2).status != 200, "position 0 has a second receipt"
+        cluster.start_machines([witness])
+        assert validator_machine.launcher.wait(30) == 1
+        assert "an earlier backup" in (validator_machine.directory / "logs/supervisor.log").read_text()
+    else:
+        cluster.start_machines([witness])
+    for _ in range(2):
+        validator_machine.kill_processes()
+        assert "an earlier backup" in str(validator_machine.boot_machine()), "the validators start without 5 records"
+    assert validator_machine.run_command("audit").returncode != 0, "the audit passes without confirmed records"
+
+
+def test_copy_of_killed_machine_is_refused(create_cluster, tmp_path):
+    cluster = start_single_validator_host(create_cluster)
+    for machine in cluster.machines:
+        machine.kill_processes()
+    save_backups(cluster.machines, tmp_path)
+    copy_backups(cluster.machines, tmp_path)
+    assert "cannot be proven complete" in str(cluster.machines[0].boot_machine())
 
 
 def test_short_rollback_beside_stopped_gateway_machine(create_cluster):

@@ -1,31 +1,20 @@
-"""Copies of a running network, whose files are from different moments."""
+"""Copies of a running network, whose files are from different moments. Only `--from` starts them."""
 
 import contextlib
 import filecmp
-import itertools
 import os
 import shutil
-import socket
 import time
 
 import pytest
 
 from harness.conditions import repeat_in_background, require_setup, wait_until
+from harness.copies import assert_launch_is_refused, copy_files, read_logs
+from harness.disks import Ext4Image, mount_fuse
 from harness.log_frames import DATA_KIND, find_end_offset, find_timeout_epoch, list_frame_offsets
-from harness.processes import run_tool
+from harness.processes import BINARY, run_process, run_tool
 
 SECTOR_BYTES = 512
-
-
-def copy_files(source, target, pattern="*", wait_for_log=None):
-    """Copies the files that match `pattern` in alphabetical order, and calls `wait_for_log` before each log."""
-    for path in sorted(path for path in source.directory.rglob(pattern) if path.is_file()):
-        output_path = target.directory / path.relative_to(source.directory)
-        output_path.parent.mkdir(parents=True, exist_ok=True)
-        if wait_for_log and path.name == "chain.log":
-            wait_for_log(path)
-        with contextlib.suppress(FileNotFoundError):
-            shutil.copy(path, output_path)
 
 
 def count_data_frames(log_path):
@@ -48,17 +37,31 @@ def copy_under_load(network, copy):
     return copy
 
 
-def assert_copy_resumes(copy):
-    copy.assert_launch()
-    assert copy.read_values()[:5] == list(range(5))
-    copy.save_values(range(20))
-    copy.stop_nodes()
-    copy.assert_command("audit")
+@pytest.fixture
+def assert_copy_restores(create_network):
+    def assert_copy_restores(copy, refusal="cannot be proven complete", record_count=5):
+        """`up` must refuse `copy`, and `--from` must restore its first `record_count` records without changing it."""
+        assert_launch_is_refused(copy, refusal)
+        logs, restored = read_logs(copy), create_network("restored")
+        result = restored.launch_nodes("--from", copy.directory)
+        assert result.returncode == 0, result.stderr
+        assert "which are not proven complete" in result.stderr
+        values = restored.read_values()
+        assert f"the first {len(values)} records" in result.stderr
+        assert values[:5] == list(range(5))
+        assert len(values) >= record_count
+        restored.save_values(range(20))
+        restored.stop_nodes()
+        shutil.rmtree(restored.directory / "gateways")
+        restored.assert_command("audit")
+        assert read_logs(copy) == logs
+
+    return assert_copy_restores
 
 
-def test_running_copy_with_hostile_validator_never_starts(start_network, create_network):
+def test_running_copy_with_hostile_validator_is_restored(start_network, create_network, assert_copy_restores):
     network = start_network('[[faults]]\ntype = "hostile"\nvalidators = [3]\nbehaviors = ["withhold_data"]')
-    assert_copy_resumes(copy_under_load(network, create_network("copy")))
+    assert_copy_restores(copy_under_load(network, create_network("copy")))
 
 
 @pytest.mark.parametrize(
@@ -82,16 +85,14 @@ def test_running_copy_depends_on_last_copied_logs(start_network, create_network,
     assert copy.read_values()[:5] == list(range(5))
 
 
-def test_running_copy_without_descriptor_does_not_start(start_network, create_network):
+def test_running_copy_without_descriptor_is_restored(start_network, create_network, assert_copy_restores):
     copy = copy_under_load(start_network(validator_count=7), create_network("copy"))
     (copy.directory / "network.json").unlink()
-    assert_copy_resumes(copy)
+    assert_copy_restores(copy)
 
 
 @pytest.mark.needs("rsync")
-@pytest.mark.parametrize(
-    "is_killed", [False, pytest.param(True, marks=pytest.mark.open_bug("the backup lacks confirmed records"))]
-)
+@pytest.mark.parametrize("is_killed", [False, True])
 def test_second_rsync_skips_validator_logs(start_network, create_network, is_killed):
     """The first pass gets the preallocated size and the time that each log has in the second of its last write."""
     network, backup = start_network(validator_count=8), create_network("backup")
@@ -107,8 +108,13 @@ def test_second_rsync_skips_validator_logs(start_network, create_network, is_kil
         shutil.copystat(path, copy_path)
     (network.kill_nodes if is_killed else network.stop_nodes)()
     run_tool(*command)
-    result = backup.launch_nodes()
-    assert result.returncode == 0, f"the backup lacks confirmed records: {result.stderr}"
+    if is_killed:
+        assert_launch_is_refused(backup, f"--from {backup.directory}")
+        assert (
+            "cannot be proven complete" in backup.run_command("snapshot", backup.directory.with_suffix(".bin")).stderr
+        )
+        return
+    backup.assert_launch()
     assert backup.read_values() == list(range(10)), "the backup lacks confirmed records"
     backup.assert_command("audit")
 
@@ -139,8 +145,8 @@ def copy_across_gateway_restart(network, copy):
     return copy
 
 
-def test_gateway_restart_during_copy_fails_audit(network, create_network):
-    assert_copy_resumes(copy_across_gateway_restart(network, create_network("copy")))
+def test_gateway_restart_during_copy_fails_audit(network, create_network, assert_copy_restores):
+    assert_copy_restores(copy_across_gateway_restart(network, create_network("copy")))
 
 
 def restore_in_place(backup, network):
@@ -149,9 +155,9 @@ def restore_in_place(backup, network):
     copy_files(backup, network)
 
 
-def test_restored_running_copy_fails_audit(network, create_network):
+def test_restored_running_copy_fails_audit(network, create_network, assert_copy_restores):
     restore_in_place(copy_across_gateway_restart(network, create_network("backup")), network)
-    assert_copy_resumes(network)
+    assert_copy_restores(network)
 
 
 def copy_logs_between_writes(network, copy):
@@ -165,15 +171,15 @@ def copy_logs_between_writes(network, copy):
     return copy
 
 
-def test_stop_during_copy_never_starts(start_network, create_network):
+def test_stop_during_copy_never_starts(start_network, create_network, assert_copy_restores):
     network = start_network(validator_count=7)
     copy = copy_logs_between_writes(network, create_network("copy"))
     for name in ("history.json", "network.json"):
         copy_files(network, copy, name)
-    assert_copy_resumes(copy)
+    assert_copy_restores(copy, "the network cannot recover", record_count=75)
 
 
-def test_wipes_during_copy_never_start(network, create_network):
+def test_wipes_during_copy_never_start(network, create_network, assert_copy_restores):
     """The copy lacks the directories of two validators, as if each was wiped when it was read."""
     copy = create_network("copy")
     network.save_values(range(5))
@@ -181,16 +187,16 @@ def test_wipes_during_copy_never_start(network, create_network):
     network.stop_nodes()
     for index in (0, 1):
         shutil.rmtree(copy.directory / f"validators/{index}")
-    assert_copy_resumes(copy)
+    assert_copy_restores(copy)
 
 
-def test_running_copy_resumes_in_original_directory(start_network, create_network):
+def test_running_copy_in_original_directory_is_a_copy(start_network, create_network, assert_copy_restores):
     network = start_network("data_shards = 3", validator_count=7)
     restore_in_place(copy_logs_between_writes(network, create_network("backup")), network)
-    assert_copy_resumes(network)
+    assert_copy_restores(network)
 
 
-def test_rsync_restore_of_running_copy_is_refused(start_network, create_network):
+def test_rsync_restore_of_running_copy_is_refused(start_network, create_network, assert_copy_restores):
     """Like `rsync -a`, the restore renames a new file over each one that differs."""
     network = start_network("data_shards = 3", validator_count=7)
     backup = copy_logs_between_writes(network, create_network("backup"))
@@ -198,11 +204,10 @@ def test_rsync_restore_of_running_copy_is_refused(start_network, create_network)
         output_path = network.directory / path.relative_to(backup.directory)
         if not (output_path.exists() and filecmp.cmp(path, output_path, shallow=False)):
             path.replace(output_path)
-    assert_copy_resumes(network)
+    assert_copy_restores(network)
 
 
-@pytest.mark.parametrize("has_liveness_file", [True, False])
-def test_alignment_misses_vote_in_earlier_certificate(network, create_network, has_liveness_file):
+def test_copy_lacks_vote_in_earlier_certificate(network, create_network, assert_copy_restores):
     """Validator 0 votes after its log is read, but not in the last certificates. The copy lacks validator 1."""
     copy = create_network("copy")
     network.save_values(range(5))
@@ -216,12 +221,10 @@ def test_alignment_misses_vote_in_earlier_certificate(network, create_network, h
     network.stop_nodes()
     (copy.directory / "validators/0/chain.log").write_bytes(first_log)
     shutil.rmtree(copy.directory / "validators/1")
-    if not has_liveness_file:
-        (copy.directory / "liveness.bin").unlink()
-    assert_copy_resumes(copy)
+    assert_copy_restores(copy)
 
 
-def test_wipe_during_copy_mismatches_owner_file(network, create_network):
+def test_wipe_during_copy_mismatches_owner_file(network, create_network, assert_copy_restores):
     copy = create_network("copy")
     network.save_values(range(5))
     copy_files(network, copy)
@@ -229,18 +232,11 @@ def test_wipe_during_copy_mismatches_owner_file(network, create_network):
     require_setup(network.wait_for_recovery(60), "validator 3 did not recover")
     copy_files(network, copy, "validators/3/chain.log")
     network.stop_nodes()
-    assert_copy_resumes(copy)
-
-
-def assert_launch_keeps_logs(network, *options):
-    """The launch must be refused, with no change of a log."""
-    logs = {path: path.read_bytes() for path in network.directory.glob("*/*/chain.log")}
-    assert "the network cannot recover" in network.launch_nodes(*options).stderr
-    assert [path for path, content in logs.items() if path.read_bytes() != content] == []
+    assert_copy_restores(copy)
 
 
 @pytest.mark.parametrize("stop_method", ["kill_nodes", "stop_nodes"])
-def test_alignment_drops_blocks_only_in_a_running_copy(start_network, create_network, stop_method):
+def test_launch_drops_no_confirmed_block(start_network, create_network, stop_method):
     """Only validator 6 is not rolled back, and one shard restores no record."""
     network, backup = start_network("data_shards = 3", validator_count=7), create_network("backup")
     network.save_values(range(5))
@@ -252,26 +248,28 @@ def test_alignment_drops_blocks_only_in_a_running_copy(start_network, create_net
     copy = create_network("copy")
     copy_files(network, copy)
 
-    assert_launch_keeps_logs(create_network("derived"), "--from", copy.directory)
+    derived, loss = create_network("derived"), "the network cannot recover"
+    assert_launch_is_refused(derived, loss, "--from", network.directory)
     for _ in range(2):
-        assert_launch_keeps_logs(copy)
-        assert_launch_keeps_logs(network)
+        assert_launch_is_refused(copy, loss if stop_method == "stop_nodes" else "cannot be proven complete")
+        assert_launch_is_refused(network, loss)
+    if stop_method == "stop_nodes":
+        assert_launch_is_refused(derived, loss, "--from", copy.directory)
+    else:
+        # These files equal those of a running network's copy.
+        assert "not proven complete" in derived.launch_nodes("--from", copy.directory).stderr
 
 
-@pytest.mark.parametrize("is_declared", [True, pytest.param(False, marks=pytest.mark.open_bug("running-copy to drop"))])
-def test_copy_from_another_boot_needs_declaration(start_network, create_network, is_declared):
-    """Its files can equal those of a network that has lost power, and whose logs were then rolled back."""
+def test_copy_from_another_boot_needs_no_declaration(start_network, create_network, assert_copy_restores):
+    """The copy has only the files that a restore reads, so none describes the boot or the processes."""
     copy = copy_logs_between_writes(start_network("data_shards = 3", validator_count=7), create_network("copy"))
-    path = copy.directory / "liveness.bin"
-    path.write_bytes(path.read_bytes().replace(b'"boot_id":"', b'"boot_id":"0'))
-    assert_launch_keeps_logs(copy)
-    if is_declared:
-        (copy.directory / "running-copy").touch()
-    assert_copy_resumes(copy)
-    assert not (copy.directory / "running-copy").exists()
+    for path in copy.directory.iterdir():
+        if path.is_file() and path.name not in ("genesis.json", "settings.json", "history.json"):
+            path.unlink()
+    assert_copy_restores(copy, record_count=55)
 
 
-def test_restart_during_copy_overrides_declaration(network, create_network):
+def test_copy_spans_restart(network, create_network, assert_copy_restores):
     copy = create_network("copy")
     network.save_values(range(5))
     copy_files(network, copy)
@@ -280,11 +278,9 @@ def test_restart_during_copy_overrides_declaration(network, create_network):
     network.save_values(range(10))
     network.stop_nodes()
     network.start_nodes()
-    copy_files(network, copy, "liveness.bin")
+    copy_files(network, copy, "history.json")
     network.stop_nodes()
-    assert_launch_keeps_logs(copy)
-    (copy.directory / "running-copy").touch()
-    assert_copy_resumes(copy)
+    assert_copy_restores(copy, record_count=10)
 
 
 def test_running_copy_without_shards_of_earlier_records_is_refused(start_network, create_network):
@@ -296,11 +292,12 @@ def test_running_copy_without_shards_of_earlier_records_is_refused(start_network
     network.stop_nodes()
     for name in ["gateways/0", *(f"validators/{index}" for index in range(4))]:
         shutil.rmtree(copy.directory / name)
-    assert_launch_keeps_logs(copy)
+    assert_launch_is_refused(copy, "cannot be proven complete")
+    warning = create_network("restored").launch_nodes("--from", copy.directory).stderr
+    assert "warning: restored the first 0 records" in warning
 
 
-@pytest.mark.open_bug("which may be confirmed")
-def test_successive_losses_during_copy_are_refused(start_network, create_network):
+def test_successive_losses_during_copy_are_restored(start_network, create_network, assert_copy_restores):
     """Only validator 1 has the last shards, and with the two lost ones it forms a quorum."""
     network, copy = start_network("data_shards = 2"), create_network("copy")
     network.save_values(range(5))
@@ -310,10 +307,10 @@ def test_successive_losses_during_copy_are_refused(start_network, create_network
     copy_files(network, copy, "validators/1/*")
     for index in (2, 3):
         shutil.rmtree(copy.directory / f"validators/{index}")
-    assert_copy_resumes(copy)
+    assert_copy_restores(copy)
 
 
-def test_running_copy_keeps_future_timeout_certificate(start_network, create_network):
+def test_running_copy_keeps_future_timeout_certificate(start_network, create_network, assert_copy_restores):
     """Validator 3 learns of later epochs only from the gateway, and its log is copied last."""
     network, copy = start_network("epoch_length = 8"), create_network("copy")
     network.inject_fault("partition", validators=[3])
@@ -325,7 +322,7 @@ def test_running_copy_keeps_future_timeout_certificate(start_network, create_net
         require_setup(has_certificate, f"validator 3 has no timeout certificate above height {min_height}")
     network.stop_nodes()
     copy_files(network, copy, "validators/3/*")
-    assert_copy_resumes(copy)
+    assert_copy_restores(copy)
 
 
 def copy_gateway_after_writes(network, copy):
@@ -336,38 +333,12 @@ def copy_gateway_after_writes(network, copy):
     return copy
 
 
-def align_logs(copy):
-    """An occupied port ends the launch after the alignment, so no validator repairs its shards."""
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        result = copy.launch_nodes("--port", server.getsockname()[1])
-    require_setup("in use" in result.stderr, "the port did not end the launch")
+def test_restored_records_are_only_in_gateway(network, create_network, assert_copy_restores):
+    assert_copy_restores(copy_gateway_after_writes(network, create_network("copy")))
 
 
-def test_aligned_records_are_only_in_gateway(network, create_network):
-    copy = copy_gateway_after_writes(network, create_network("copy"))
-    align_logs(copy)
-    shutil.rmtree(copy.directory / "gateways")
-    copy.assert_command("audit")
-    assert_copy_resumes(copy)
-
-
-def test_interrupted_alignment_omits_shards(network, create_network):
-    """The truncation stands for a SIGKILL before the first alignment has written a shard."""
-    copy = copy_gateway_after_writes(network, create_network("copy"))
-    end_offsets = {path: find_end_offset(path.read_bytes()) for path in copy.directory.glob("validators/*/chain.log")}
-    align_logs(copy)
-    for path, end_offset in end_offsets.items():
-        content = path.read_bytes()
-        new_offsets = [offset for offset in list_frame_offsets(content)[:-1] if offset >= end_offset]
-        os.truncate(path, next(offset for offset in new_offsets if content[offset] == DATA_KIND))
-    (copy.directory / "running-copy").touch()
-    align_logs(copy)
-    shutil.rmtree(copy.directory / "gateways")
-    copy.assert_command("audit")
-
-
-def test_running_copy_keeps_confirmations_of_earlier_launches(network, create_network):
-    backup, copy = create_network("backup"), create_network("copy")
+def test_launch_keeps_confirmations_of_earlier_launches(network, create_network):
+    backup = create_network("backup")
     network.stop_nodes()
     copy_files(network, backup)
     network.start_nodes()
@@ -375,12 +346,9 @@ def test_running_copy_keeps_confirmations_of_earlier_launches(network, create_ne
     network.stop_nodes()
     for pattern in ("validators/*/*", "gateways/*/*"):
         copy_files(backup, network, pattern)
-    network.start_nodes()
-    copy_files(network, copy)
-    network.stop_nodes()
-    copy.launch_nodes()
-    copy.stop_nodes()
-    assert "confirmed records are lost" in copy.run_command("audit").stdout
+    assert_launch_is_refused(network, "100 records were confirmed")
+    assert_launch_is_refused(create_network("restored"), "100 records were confirmed", "--from", network.directory)
+    assert "confirmed records are lost" in network.run_command("audit").stdout
 
 
 @pytest.mark.parametrize("is_copied", [False, True], ids=["in_place", "copied"])
@@ -400,10 +368,10 @@ def test_zeroed_sector_after_kill_is_silent_rollback(network, create_network, is
     if is_copied:
         original, network = network, create_network("copy")
         copy_files(original, network)
-    assert "the network cannot recover" in network.launch_nodes().stderr
+    assert_launch_is_refused(network, "cannot be proven complete" if is_copied else "the network cannot recover")
 
 
-def test_slow_running_copy_has_corrupt_logs(network, create_network):
+def test_slow_running_copy_has_corrupt_logs(network, create_network, assert_copy_restores):
     """Each log is read up to 1 KiB beyond its last frame, and its remainder after further writes."""
     copy, prefixes = create_network("copy"), {}
     network.save_values(range(5))
@@ -416,38 +384,89 @@ def test_slow_running_copy_has_corrupt_logs(network, create_network):
     for name, prefix in prefixes.items():
         with (copy.directory / name).open("r+b") as file:
             file.write(prefix)
-    assert_copy_resumes(copy)
+    assert_copy_restores(copy)
 
 
-def kill_alignment(create_network, copy, relative_path, system_call, call_number):
-    """Returns whether the supervisor made that call. Otherwise an occupied port ends the launch after the alignment."""
+@pytest.mark.needs("strace")
+@pytest.mark.parametrize(
+    ("relative_path", "system_call", "call_number"),
+    [
+        ("validators/1/chain.new", "fsync", 1),
+        ("validators/1/chain.log", "pwrite64", 1),
+        ("validators/3/chain.log", "fdatasync", 1),
+    ],
+)
+def test_killed_restore_is_repeated(network, create_network, relative_path, system_call, call_number):
+    copy, target = copy_gateway_after_writes(network, create_network("copy")), create_network("target")
     injection = f"inject={system_call}:signal=KILL:when={call_number}"
-    prefix = ["strace", "-f", "-o", "/dev/null", "-P", copy.directory / relative_path, "-e", injection]
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        result = create_network(copy.directory, prefix=prefix).launch_nodes("--port", server.getsockname()[1])
-    return "in use" not in result.stderr
+    prefix = ["strace", "-f", "-o", "/dev/null", "-P", target.directory / relative_path, "-e", injection]
+    run_process(*prefix, BINARY, "run", "--from", copy.directory, "--data-dir", target.directory, "--", "true")
+    require_setup((target.directory / "settings.pending.json").exists(), f"no SIGKILL at {system_call}")
+    target.assert_launch("--from", copy.directory)
+    assert target.read_values() == list(range(5))
 
 
-@pytest.mark.needs("strace")
-@pytest.mark.parametrize(("file_name", "system_call"), [("chain.new", "fsync"), ("chain.log", "pwrite64")])
-def test_kill_during_log_alignment_loses_nothing(start_network, create_network, file_name, system_call):
-    """Only the last log has the latest shards, so the supervisor truncates it, and then extends the earlier ones."""
-    original = copy_under_load(start_network("data_shards = 2"), create_network("copy"))
-    kill_count = 0
-    for index, call_number in itertools.product(range(4), (1, 4)):
-        copy = create_network(f"copy-{index}-{call_number}")
-        copy_files(original, copy)
-        if kill_alignment(create_network, copy, f"validators/{index}/{file_name}", system_call, call_number):
-            kill_count += 1
-            assert_copy_resumes(copy)
-    require_setup(kill_count, f"no supervisor called {system_call} for {file_name}")
+def mount_volume(stack, tmp_path, tool, index):
+    """Mounts the same files at a new mount point. Each mount of fuse-overlayfs or bindfs has its own device number."""
+    for name in ("lowerdir", "upperdir", f"workdir-{index}"):
+        (tmp_path / name).mkdir(exist_ok=True)
+    layers = f"lowerdir={tmp_path}/lowerdir,upperdir={tmp_path}/upperdir,workdir={tmp_path}/workdir-{index}"
+    arguments = ["-o", layers] if tool == "fuse-overlayfs" else [tmp_path / "upperdir"]
+    return mount_fuse(stack, tmp_path / "volume", tool, *arguments)
 
 
-@pytest.mark.needs("strace")
-@pytest.mark.parametrize("call_number", [1, 2, 3])
-def test_kill_during_replacement_of_wiped_logs_loses_nothing(network, create_network, call_number):
-    copy = copy_gateway_after_writes(network, create_network("copy"))
-    for index in (0, 1):
-        shutil.rmtree(copy.directory / f"validators/{index}")
-    require_setup(kill_alignment(create_network, copy, "validators/1/chain.log", "pwrite64", call_number), "no SIGKILL")
-    assert_copy_resumes(copy)
+@pytest.mark.needs("root", "bindfs", "fuse-overlayfs")
+@pytest.mark.parametrize("tool", ["bindfs", "fuse-overlayfs"])
+def test_killed_network_resumes_after_remount(tmp_path, create_network, tool):
+    """The directory starts in the lower layer of fuse-overlayfs, so its inode number changes at the first remount."""
+    network = create_network("lowerdir/network" if tool == "fuse-overlayfs" else "upperdir/network")
+    network.start_nodes("--validators", 4)
+    network.stop_nodes()
+    network, instance_ids = create_network("volume/network"), set()
+    for index in range(3):
+        with contextlib.ExitStack() as mount_stack:
+            mount_volume(mount_stack, tmp_path, tool, index)
+            network.assert_launch()
+            assert network.read_values() == list(range(index))
+            network.save_values([index])
+            instance_ids.add(network.descriptor["instance_id"])
+            network.kill_nodes()
+        (tmp_path / "volume").rmdir()
+    assert len(instance_ids) == 1
+
+
+@pytest.mark.parametrize("change", ["rename", "chmod"])
+def test_killed_network_resumes_after_metadata_change(network, create_network, change):
+    network.save_values(range(3))
+    network.kill_nodes()
+    instance_id = network.descriptor["instance_id"]
+    if change == "rename":
+        network = create_network(network.directory.rename(network.directory.with_name("renamed")))
+    else:
+        run_tool("chmod", "-R", "u+rw", network.directory)
+    network.assert_launch()
+    assert (network.read_values(), network.descriptor["instance_id"]) == ([0, 1, 2], instance_id)
+
+
+@pytest.mark.needs("root", "mkfs.ext4")
+def test_copy_from_failed_file_system_drops_no_block(stack, tmp_path, create_network):
+    """The file system fails without a reboot, and most logs are then rolled back."""
+    disk, backup, copy = (
+        Ext4Image(stack, tmp_path / "disk.img", "64M"),
+        create_network("backup"),
+        create_network("copy"),
+    )
+    network = create_network(disk.mount_point / "network")
+    network.start_nodes(*network.write_scenario("validators = 7\ndata_shards = 3"))
+    network.save_values(range(5))
+    copy_files(network, backup)
+    network.save_values(range(5, 20))
+    disk.discard_unsynced_writes()
+    network.kill_nodes()
+    disk.remount_image()
+    copy_files(network, copy)
+    for pattern in ("validators/[0-5]/*", "gateways/0/*"):
+        copy_files(backup, copy, pattern)
+    assert_launch_is_refused(copy, "cannot be proven complete")
+    network.assert_launch()
+    assert network.read_values() == list(range(20))

@@ -22,6 +22,7 @@ mod records;
 mod remote_logs;
 mod repeated_keys;
 mod report;
+mod snapshot;
 
 pub use export_audit::audit_export;
 pub use network_audit::{audit_data_dir, audit_run, export_log};
@@ -29,3 +30,4 @@ pub use report::{
     AuditReport, DrawTotals, LateDraw, LeaderTotals, MAX_LISTED_LATE_DRAW_COUNT, Promise, PromiseResult,
     Verdict,
 };
+pub use snapshot::save_snapshot;

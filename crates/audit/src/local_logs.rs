@@ -102,8 +102,10 @@ impl LocalLogs {
             if let Some(Head { owner, .. }) =
                 logs.heads.iter().max_by_key(|head| (head.height, !was_empty(head))).filter(was_empty)
                 && (descriptor.supervisor_pid.is_none() || !is_running(data_dir)?)
+                && history.may_be_copy(data_dir)?
             {
-                let cause = "as after a restore over the directory; audit it after `wildgate up`";
+                let cause =
+                    "as after a restore over later files; empty the directory and restore the backup again";
                 return Err(anyhow!(
                     "{owner} had no log when the network stopped, but now has the longest, {cause}"
                 )
@@ -299,7 +301,7 @@ impl LocalLogs {
                 }
                 if self.is_running_copy {
                     let cause =
-                        "the directory is a copy of a running network's; audit it after `wildgate up`";
+                        "the directory is a copy of a running network's; audit a restore from `wildgate up --from`";
                     return anyhow!("too few logs have the shards of height {height}: {cause}").into();
                 }
                 let detail = format!(

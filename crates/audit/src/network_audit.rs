@@ -11,7 +11,7 @@ use wildgate_control::lock::is_running;
 use wildgate_control::{ConfirmedBlock, DataDir, NetworkDescriptor};
 use wildgate_findings::LogInspector;
 use wildgate_payload::{DecodedBatch, decode_batch};
-use wildgate_types::{Blob, Committee, Height};
+use wildgate_types::{Blob, Committee, Height, ValidatorIndex};
 
 use crate::app_findings::{inspect_batch, read_finding_settings};
 use crate::chain::{VerifiedChain, verify_genesis};
@@ -55,12 +55,27 @@ pub fn audit_run(
     start_height: Height,
     confirmed: Option<ConfirmedBlock>,
 ) -> anyhow::Result<AuditReport> {
-    audit_network(data_dir, start_height, confirmed, ExportWriter(None))
+    audit_network(data_dir, start_height, confirmed, ExportWriter(None), &mut |_| Ok(()))
 }
 
 /// Like [`audit_data_dir`], and writes the export to `output`. It is incomplete if the audit fails.
 pub fn export_log(data_dir: &Path, output: &mut dyn Write) -> anyhow::Result<AuditReport> {
-    audit_network(data_dir, Height(0), None, ExportWriter(Some(output)))
+    audit_network(data_dir, Height(0), None, ExportWriter(Some(output)), &mut |_| Ok(()))
+}
+
+/// The logs of a network whose audit has passed.
+pub(crate) struct AuditedLogs<'a> {
+    pub committee: &'a Committee,
+    pub logs: &'a dyn NetworkLogs,
+    pub hostile_validators: &'a [ValidatorIndex],
+    pub report: &'a AuditReport,
+}
+
+type ReadLogs<'a> = &'a mut dyn FnMut(&AuditedLogs) -> anyhow::Result<()>;
+
+/// Like [`audit_data_dir`], and calls `read_logs` if the audit passes.
+pub(crate) fn audit_and_read(data_dir: &Path, read_logs: ReadLogs) -> anyhow::Result<AuditReport> {
+    audit_network(data_dir, Height(0), None, ExportWriter(None), read_logs)
 }
 
 fn audit_network(
@@ -68,6 +83,7 @@ fn audit_network(
     start_height: Height,
     confirmed: Option<ConfirmedBlock>,
     mut output: ExportWriter,
+    read_logs: ReadLogs,
 ) -> anyhow::Result<AuditReport> {
     let descriptor = NetworkDescriptor::read_from(data_dir)?;
     let data_dir = DataDir::new(data_dir)?;
@@ -158,6 +174,14 @@ fn audit_network(
                 report.committed_height
             );
             report.set_verdict(Promise::Saved, Verdict::Inconclusive, detail);
+        }
+        if report.promises.iter().all(|result| result.verdict == Verdict::Passed) {
+            read_logs(&AuditedLogs {
+                committee: &committee,
+                logs: logs.as_ref(),
+                hostile_validators: &hostile,
+                report,
+            })?;
         }
         Ok(())
     })

@@ -58,8 +58,8 @@ impl TargetArguments {
 /// What `up` and `run` start.
 #[derive(Clone, Debug, clap::Args)]
 pub struct LaunchArguments {
-    /// Start a copy of the stopped network in DIR; --scenario and --hostile replace its faults
-    #[arg(long = "from", value_name = "DIR")]
+    /// Start from a file from `wildgate snapshot`, or from a stopped network's directory; --scenario and --hostile replace its faults
+    #[arg(long = "from", value_name = "FILE_OR_DIR")]
     pub from_dir: Option<PathBuf>,
     #[command(flatten)]
     pub network: NetworkOptions,

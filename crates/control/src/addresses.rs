@@ -14,6 +14,13 @@ use crate::plan::LastingState;
 use crate::role::Role;
 use crate::settings::Settings;
 
+/// `inode` is 0 on several machines.
+pub fn derive_instance_id(network_id: Digest, inode: u64, copy_id: u32) -> String {
+    let parts: [&[u8]; 4] =
+        [b"wildgate/v1/instance", &network_id.0, &inode.to_le_bytes(), &copy_id.to_le_bytes()];
+    hash_parts(&parts).to_string()[..16].to_owned()
+}
+
 pub struct NetworkAddresses {
     pub settings: Settings,
     pub network_id: Digest,
@@ -54,15 +61,9 @@ impl NetworkAddresses {
 
     /// The same in every launch from one directory, and different in a copy of it.
     fn compute_instance_id(&self) -> String {
-        let (inode, copy_id) = (self.directory_inode.unwrap_or(0), self.settings.copy_id);
-        hash_parts(&[
-            b"wildgate/v1/instance",
-            &self.network_id.0,
-            &inode.to_le_bytes(),
-            &copy_id.to_le_bytes(),
-        ])
-        .to_string()[..16]
-            .to_owned()
+        let derive_id =
+            || derive_instance_id(self.network_id, self.directory_inode.unwrap_or(0), self.settings.copy_id);
+        self.settings.instance_id.clone().unwrap_or_else(derive_id)
     }
 
     pub fn get_http_access(&self) -> HttpAccess {

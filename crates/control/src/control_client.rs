@@ -294,12 +294,16 @@ impl ControlClient {
 
     /// The last blocks that its gateways have confirmed, for each machine that responds within `timeout`.
     pub async fn list_confirmations(&self, timeout: Duration) -> Vec<Vec<ConfirmedBlock>> {
-        let fetch_blocks = async |url: &String| {
+        self.query_machines(CONFIRMATIONS_PATH, timeout).await
+    }
+
+    /// The response to a GET of `path`, for each machine that responds within `timeout`.
+    pub async fn query_machines<T: DeserializeOwned>(&self, path: &str, timeout: Duration) -> Vec<T> {
+        let query_machine = async |url: &String| {
             let machine = Self { urls: vec![url.clone()], ..self.clone() };
-            let request = machine.request_json::<Vec<ConfirmedBlock>>(Method::GET, CONFIRMATIONS_PATH, None);
-            tokio::time::timeout(timeout, request).await.ok()?.ok()
+            tokio::time::timeout(timeout, machine.request_json::<T>(Method::GET, path, None)).await.ok()?.ok()
         };
-        join_all(self.urls.iter().map(fetch_blocks)).await.into_iter().flatten().collect()
+        join_all(self.urls.iter().map(query_machine)).await.into_iter().flatten().collect()
     }
 
     /// Stops every machine that responds. Returns the URLs of those whose state is unknown.

@@ -8,6 +8,7 @@ use wildgate_node::data_dir::{DataDir, is_present, read_versioned_json};
 use wildgate_node::{AddressBook, NodeAddresses};
 use wildgate_types::{Behavior, Digest, Peer};
 
+use crate::addresses::derive_instance_id;
 use crate::lease::{LeaseState, observe_lease};
 use crate::machine_dir::is_client_dir;
 use crate::role::Role;
@@ -138,6 +139,11 @@ impl NetworkDescriptor {
             http: node.url.trim_start_matches("http://").into(),
         };
         AddressBook {
+            // The `network.json` that `init` of release 0.1.0 wrote has none, and no launch replaces it.
+            instance_id: self
+                .instance_id
+                .clone()
+                .unwrap_or_else(|| derive_instance_id(self.network_id, 0, 0)),
             validators: self.validators.iter().map(get_addresses).collect(),
             operators: self.operators.iter().map(get_addresses).collect(),
         }

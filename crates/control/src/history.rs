@@ -9,14 +9,14 @@ use wildgate_node::data_dir::{
     DataDir, OWNER_FILE_NAME, read_json_up_to_version, remove_file, write_json_durably,
 };
 use wildgate_node::receipt_file::RECEIPT_FILE_NAME;
-use wildgate_types::{Height, Peer};
+use wildgate_types::Peer;
 
+use crate::directory_marker::DirectoryMarker;
 use crate::plan::LastingState;
 
-/// A supervisor stores this version before it starts a node. Releases up to 0.3.0 read only version 1, and so refuse
-/// the directory before they can truncate a log at a frame that they cannot decode. Raise it with every change of
-/// what nodes store.
-const HISTORY_FORMAT_VERSION: u32 = 2;
+/// A supervisor stores this version before it starts a node. Earlier releases read only lower ones, and so refuse the
+/// directory before they can misread or truncate a node's files. Raise it with every change of what nodes store.
+const HISTORY_FORMAT_VERSION: u32 = 3;
 
 /// Returns the `confirmed_blocks` of the machine that is asked, and the blocks in its gateways' `receipt.bin`.
 pub const CONFIRMATIONS_PATH: &str = "/v1/machine/confirmations";
@@ -55,12 +55,18 @@ pub struct MachineHistory {
     /// that, so in their networks it holds once a gateway of a later one has been ready.
     #[serde(default)]
     pub has_durable_proofs: bool,
-    /// Set from a launch on one machine until the clean stop of a network that has become ready.
+    /// Set from a launch until the clean stop of a network that has become ready.
     #[serde(default)]
     pub lacks_clean_stop: bool,
-    /// The wiped nodes that had no log when a network on one machine stopped, until its next launch.
+    /// The validators and gateways that had no log at the stop, until the next launch.
     #[serde(default)]
     pub empty_nodes: BTreeSet<Peer>,
+    /// That of the last launch or stop. Releases up to 0.4.0 stored none.
+    #[serde(default)]
+    pub marker: Option<DirectoryMarker>,
+    /// Whether this is a copy of a machine's directory whose logs have yet to be compared with the gateways' confirmations.
+    #[serde(default)]
+    pub awaits_confirmations: bool,
 }
 
 impl MachineHistory {
@@ -130,16 +136,26 @@ impl MachineHistory {
         self.empty_nodes.contains(&node) || (has_run && !self.started_nodes.contains(&node))
     }
 
+    /// Whether `data_dir`, from which this was read, is known to be a copy or a restored backup.
+    pub fn is_copy(&self, data_dir: &DataDir) -> Result<bool> {
+        Ok(self.marker.is_some() && self.may_be_copy(data_dir)?)
+    }
+
+    pub fn may_be_copy(&self, data_dir: &DataDir) -> Result<bool> {
+        self.marker.as_ref().map_or(Ok(true), |marker| Ok(!marker.is_original(data_dir)?))
+    }
+
+    /// Whether `data_dir` is a copy of a network that was running or killed.
+    pub fn is_unclean_copy(&self, data_dir: &DataDir) -> Result<bool> {
+        Ok(self.lacks_clean_stop && self.is_copy(data_dir)?)
+    }
+
     pub fn record_confirmation(&mut self, block: ConfirmedBlock) {
         const MAX_CONFIRMED_BLOCK_COUNT: usize = 256;
         self.confirmed_blocks.insert(block);
         if self.confirmed_blocks.len() > MAX_CONFIRMED_BLOCK_COUNT {
             self.confirmed_blocks.pop_first();
         }
-    }
-
-    pub fn get_confirmed_height(&self) -> Height {
-        self.confirmed_blocks.iter().map(|block| block.height).max().unwrap_or_default()
     }
 
     pub fn read_from(data_dir: &DataDir) -> Result<Self> {
@@ -154,12 +170,11 @@ impl MachineHistory {
         Ok(history.format_version == 1)
     }
 
-    /// Removes the stale files of `source` from `target`, which is that directory or its copy.
-    pub fn remove_stale_files(source: &DataDir, target: &DataDir) -> Result<()> {
-        if Self::has_stale_files(source)? {
-            for node in Self::read_from(source)?.started_nodes {
+    pub fn remove_stale_files(data_dir: &DataDir) -> Result<()> {
+        if Self::has_stale_files(data_dir)? {
+            for node in Self::read_from(data_dir)?.started_nodes {
                 for name in [OWNER_FILE_NAME, RECEIPT_FILE_NAME] {
-                    remove_file(&target.get_node_dir(node).join(name))?;
+                    remove_file(&data_dir.get_node_dir(node).join(name))?;
                 }
             }
         }

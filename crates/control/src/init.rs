@@ -6,9 +6,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use wildgate_node::data_dir::{DataDir, write_json, write_json_durably};
+use wildgate_node::data_dir::{
+    DataDir, KeyFile, PRIVATE_DIRECTORY_MODE, create_directories, remove_directory, write_json,
+    write_json_durably,
+};
 use wildgate_types::limits::MAX_VALIDATOR_COUNT;
-use wildgate_types::{Digest, OperatorIndex, Peer, Tuning};
+use wildgate_types::{Digest, Genesis, OperatorIndex, Peer, Tuning};
 
 use crate::access::parse_host;
 use crate::addresses::NetworkAddresses;
@@ -16,7 +19,9 @@ use crate::network_options::NetworkOptions;
 use crate::placement::Placement;
 use crate::plan::{FaultPlan, LastingState};
 use crate::role::Role;
+use crate::scenario::Scenario;
 use crate::settings::{Settings, count_cores};
+use crate::snapshot::SnapshotManifest;
 
 const DEFAULT_CORES_PER_MACHINE: u16 = 2;
 /// Covers a batch's transfer to the leader and a voter's fsync (journal/timers-across-machines.md).
@@ -137,49 +142,102 @@ fn compute_tuning(settings: &Settings, cores_per_machine: Option<u16>) -> Tuning
 
 /// Writes `path/HOST` for each host, and in `path` what clients and auditors need.
 pub fn init_network(path: &Path, options: &InitOptions) -> Result<InitSummary> {
-    let root = DataDir::new(path)?;
-    let is_empty = std::fs::read_dir(path).map_or(true, |mut entries| entries.next().is_none());
-    ensure!(is_empty, "{} is not empty; remove it, or use another --data-dir", path.display());
     let source = options.network.read_source()?;
-    let scenario = source.create_scenario()?;
-    let placement = create_placement(options, scenario.get_node_count(Role::Gateway))?;
-    let mut settings = Settings::new(scenario, placement, options.network.port);
-    ensure!(settings.port != Some(0), "--port is 0; the machines of one network need fixed ports");
-    let port_count = settings.placement.count_ports(settings.scenario.get_node_count(Role::Validator));
-    let last_port = options.base_port.checked_add(port_count as u16 - 1).ok_or_else(|| {
-        anyhow::anyhow!(
-            "--base-port is {}; the {port_count} ports from there exceed 65535",
-            options.base_port
-        )
-    })?;
-    settings.apply_token_variables()?;
-    settings.tuning = Some(compute_tuning(&settings, options.cores_per_machine));
+    let mut settings = create_settings(path, options, source.create_scenario()?)?;
     if !source.has_seed() {
         // Every machine stores the scenario's seed, and must not be able to derive the others' keys.
         settings.key_seed = rand::random();
         let [first, second, third] = list_operator_machines(&settings.placement);
         settings.has_duplicate_share = first == third && first != second;
     }
-    let genesis = settings.generate_genesis();
+    let (genesis, keys) = (settings.generate_genesis(), settings.generate_keys());
+    write_directories(&DataDir::new(path)?, settings, &genesis, &keys)
+}
+
+/// As `init_network`, for the network of `manifest` from the snapshot `source`. `write_logs` gets the directory of each node.
+pub fn init_restored_network(
+    path: &Path,
+    options: &InitOptions,
+    manifest: &SnapshotManifest,
+    source: &Path,
+    write_logs: impl FnOnce(&dyn Fn(Peer) -> PathBuf) -> Result<()>,
+) -> Result<InitSummary> {
+    let mut settings = create_settings(path, options, manifest.select_scenario(&options.network, source)?)?;
+    settings.has_duplicate_share = manifest.has_duplicate_share;
+    settings.renew_copy_id();
+    let (root, Placement { hosts, .. }) = (DataDir::new(path)?, &settings.placement);
+    let machine_dirs =
+        hosts.iter().map(|host| DataDir::new(&root.get_path().join(host))).collect::<Result<Vec<_>>>()?;
+    let get_node_dir = |node| machine_dirs[settings.placement.get_machine(node)].get_node_dir(node);
+    // No machine can start before it has its settings, so those come last.
+    let write_nodes = || {
+        root.create_directory().with_context(|| format!("cannot create {}", path.display()))?;
+        for machine_dir in &machine_dirs {
+            create_directories(machine_dir.get_path(), PRIVATE_DIRECTORY_MODE)?;
+        }
+        manifest.write_node_files(&get_node_dir)?;
+        write_logs(&get_node_dir)
+    };
+    let is_new = !path.exists();
+    if let Err(error) = write_nodes() {
+        let created_dirs = if is_new { std::slice::from_ref(&root) } else { &machine_dirs };
+        created_dirs.iter().try_for_each(|data_dir| remove_directory(data_dir.get_path()))?;
+        return Err(error);
+    }
+    write_directories(&root, settings, &manifest.genesis, &manifest.keys)
+}
+
+/// Fails unless `path` is empty.
+fn create_settings(path: &Path, options: &InitOptions, scenario: Scenario) -> Result<Settings> {
+    let is_empty = std::fs::read_dir(path).map_or(true, |mut entries| entries.next().is_none());
+    ensure!(is_empty, "{} is not empty; remove it, or use another --data-dir", path.display());
+    let placement = create_placement(options, scenario.get_node_count(Role::Gateway))?;
+    let mut settings = Settings::new(scenario, placement, options.network.port);
+    ensure!(settings.port != Some(0), "--port is 0; the machines of one network need fixed ports");
+    compute_port_range(&settings)?;
+    settings.apply_token_variables()?;
+    settings.tuning = Some(compute_tuning(&settings, options.cores_per_machine));
+    Ok(settings)
+}
+
+/// The first and the last port of each machine.
+fn compute_port_range(Settings { placement, scenario, .. }: &Settings) -> Result<(u16, u16)> {
+    let first_port = placement.base_port.expect("`create_placement` sets it");
+    let port_count = placement.count_ports(scenario.get_node_count(Role::Validator));
+    let last_port = (first_port.checked_add(port_count as u16 - 1)).with_context(|| {
+        format!("--base-port is {first_port}; the {port_count} ports from there exceed 65535")
+    })?;
+    Ok((first_port, last_port))
+}
+
+fn write_directories(
+    root: &DataDir,
+    settings: Settings,
+    genesis: &Genesis,
+    keys: &[KeyFile],
+) -> Result<InitSummary> {
+    let (first_port, last_port) = compute_port_range(&settings)?;
     let lasting = FaultPlan::new(&settings.scenario, LastingState::default()).lasting;
     let network_id = genesis.compute_network_id();
     let mut addresses = NetworkAddresses {
         settings,
         network_id,
-        control_port: options.base_port,
+        control_port: first_port,
         directory_inode: None,
         bound_ports: BTreeMap::new(),
     };
     let descriptor = addresses.create_descriptor(&lasting);
-    root.create_directory().with_context(|| format!("cannot create {}", path.display()))?;
-    write_json(&root.get_genesis_path(), &genesis)?;
+    root.create_directory().with_context(|| format!("cannot create {}", root.get_path().display()))?;
+    write_json(&root.get_genesis_path(), genesis)?;
     write_json_durably(&root.get_descriptor_path(), &descriptor)?;
-    addresses.settings.write_auditor_key(&root)?;
+    for key in keys.iter().filter(|key| key.identity == addresses.settings.get_auditor()) {
+        write_json(&root.get_key_path(key.identity), key)?;
+    }
     let mut directories = BTreeMap::new();
     for (machine, host) in addresses.settings.placement.hosts.clone().into_iter().enumerate() {
         let data_dir = DataDir::new(&root.get_path().join(&host))?;
         addresses.settings.machine = machine;
-        addresses.settings.write_files(&data_dir, &genesis)?;
+        addresses.settings.write_files(&data_dir, genesis, keys)?;
         write_json_durably(&data_dir.get_descriptor_path(), &addresses.create_descriptor(&lasting))?;
         directories.insert(host, data_dir.get_path().to_owned());
     }
@@ -190,7 +248,7 @@ pub fn init_network(path: &Path, options: &InitOptions) -> Result<InitSummary> {
         network_id,
         seed: descriptor.seed,
         gateway_url: descriptor.gateway_url,
-        first_port: options.base_port,
+        first_port,
         last_port,
         block_interval_ms: addresses.settings.compute_tuning().block_interval.as_millis(),
         directories,

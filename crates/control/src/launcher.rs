@@ -23,10 +23,10 @@ use crate::access::AccessOptions;
 use crate::control_client::ControlClient;
 use crate::descriptor::NetworkDescriptor;
 use crate::lock::STOP_TIMEOUT;
-use crate::network_copy::{check_copy_target, select_copy_scenario};
 use crate::network_options::NetworkOptions;
 use crate::scenario::Scenario;
 use crate::settings::select_scenario;
+use crate::snapshot::{RestoreSource, RestoreSummary, check_restore_target};
 use crate::state::NetworkState;
 use crate::temporary_dir::{TemporaryDataDir, remove_orphaned_directories};
 
@@ -40,7 +40,7 @@ pub struct LaunchOptions {
     pub network: NetworkOptions,
     /// `None` is a temporary directory, which is removed when the network stops.
     pub data_dir: Option<PathBuf>,
-    /// A stopped network to copy into `data_dir` first.
+    /// A snapshot file, or a stopped network's directory, to restore into `data_dir` first.
     pub from_dir: Option<PathBuf>,
     pub access: AccessOptions,
     /// The machine to start, of a network that `init_network` wrote.
@@ -55,7 +55,8 @@ pub struct LaunchOptions {
 pub struct LaunchRequest {
     pub data_dir: DataDir,
     pub is_temporary: bool,
-    pub from_dir: Option<DataDir>,
+    /// The absolute path of `LaunchOptions::from_dir`.
+    pub source: Option<PathBuf>,
     pub scenario: Scenario,
     pub port: Option<u16>,
     pub access: AccessOptions,
@@ -75,6 +76,7 @@ pub struct LaunchResponse {
     pub descriptor: NetworkDescriptor,
     /// Lets a run have a report although the supervisor answers no request.
     pub initial_state: NetworkState,
+    pub restore_summary: Option<RestoreSummary>,
 }
 
 pub type LaunchResult = Result<LaunchResponse, String>;
@@ -99,6 +101,7 @@ pub struct LaunchedNetwork {
     data_dir: DataDir,
     descriptor: NetworkDescriptor,
     initial_state: NetworkState,
+    restore_summary: Option<RestoreSummary>,
     control: ControlClient,
     temporary_dir: Option<TemporaryDataDir>,
 }
@@ -118,12 +121,13 @@ impl LaunchedNetwork {
         interruption: impl Future<Output = Output>,
     ) -> Result<Result<Self, Output>> {
         let cleanup = tokio::task::spawn_blocking(remove_orphaned_directories);
-        let from_dir = options.from_dir.as_deref().map(DataDir::new).transpose()?;
-        let (data_dir, scenario) = match (&from_dir, &options.data_dir) {
+        let source = options.from_dir.as_deref().map(std::path::absolute).transpose()?;
+        let (data_dir, scenario) = match (&source, &options.data_dir) {
             (Some(source), path) => {
-                let scenario = select_copy_scenario(source, &options.network)?;
+                let scenario =
+                    RestoreSource::open_source(source)?.manifest.select_scenario(&options.network, source)?;
                 let data_dir = path.as_deref().map(DataDir::new).transpose()?;
-                data_dir.iter().try_for_each(check_copy_target)?;
+                data_dir.iter().try_for_each(check_restore_target)?;
                 (data_dir, scenario)
             }
             (None, Some(path)) => {
@@ -155,7 +159,7 @@ impl LaunchedNetwork {
         let request = LaunchRequest {
             data_dir: data_dir.clone(),
             is_temporary: temporary_dir.is_some(),
-            from_dir,
+            source,
             scenario,
             port: options.network.port,
             access: options.access,
@@ -177,7 +181,7 @@ impl LaunchedNetwork {
                 return Ok(Err(cause));
             }
         };
-        let LaunchResponse { descriptor, initial_state } =
+        let LaunchResponse { descriptor, initial_state, restore_summary } =
             omit_temporary_log(response, temporary_dir.as_ref())?;
         cleanup.await?;
         let control = ControlClient::new(&descriptor)?;
@@ -189,6 +193,7 @@ impl LaunchedNetwork {
             data_dir,
             descriptor,
             initial_state,
+            restore_summary,
             control,
             temporary_dir,
         }))
@@ -202,6 +207,11 @@ impl LaunchedNetwork {
     /// The state at launch.
     pub fn get_initial_state(&self) -> &NetworkState {
         &self.initial_state
+    }
+
+    /// `None` without `LaunchOptions::from_dir`.
+    pub fn get_restore_summary(&self) -> Option<&RestoreSummary> {
+        self.restore_summary.as_ref()
     }
 
     pub fn get_data_dir(&self) -> &Path {

@@ -146,7 +146,9 @@ impl NetworkOptions {
             None => self.override_keys(stored.clone()),
         };
         if self.scenario.as_deref().is_some_and(|name| parse_name::<Preset>(name).is_ok()) {
+            // A preset only prefers these values, so those of genesis stay.
             requested.epoch_length = None;
+            requested.beacon_mode = self.beacon_mode.unwrap_or(stored.beacon_mode);
         }
         let (stored_keys, mut keys) = (json!(stored), json!(requested));
         let (default_keys, option_keys) =

@@ -19,11 +19,11 @@ use crate::descriptor::NetworkDescriptor;
 use crate::history::MachineHistory;
 use crate::lock::wait_for_killed_processes;
 use crate::machine_dir::select_host_dir;
-use crate::network_copy::check_replaceable;
 use crate::network_options::NetworkOptions;
 use crate::placement::{Placement, Ports};
 use crate::role::Role;
 use crate::scenario::Scenario;
+use crate::snapshot::check_replaceable;
 
 /// `settings.json`
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,9 +43,12 @@ pub struct Settings {
     pub write_token: Option<String>,
     #[serde(default)]
     pub access: AccessOptions,
-    /// Distinguishes the copies that `--from` makes, which can get the inode of a removed one, and snapshots.
+    /// Random in a network from `--from`, and 0 in any other.
     #[serde(default)]
     pub copy_id: u32,
+    /// Stored by a launch on one machine. The machines from `init` derive theirs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub instance_id: Option<String>,
     /// See `get_share_index`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_duplicate_share: bool,
@@ -73,11 +76,12 @@ impl Settings {
             write_token: None,
             access: AccessOptions::default(),
             copy_id: 0,
+            instance_id: None,
             has_duplicate_share: false,
         }
     }
 
-    pub fn renew_copy_id(&mut self) {
+    pub(crate) fn renew_copy_id(&mut self) {
         self.copy_id = rand::random();
     }
 
@@ -181,32 +185,46 @@ impl Settings {
         self.scenario.list_processes().chain(spare_writers.map(|index| Role::Gateway.to_identity(index)))
     }
 
-    /// Durably writes the genesis, this machine's keys, and first the settings, which mark the other files as ours.
-    pub fn write_files(&self, data_dir: &DataDir, genesis: &Genesis) -> Result<()> {
+    pub(crate) fn derive_key(&self, key_seed: u64, identity: Peer) -> KeyFile {
+        let mut keys = NodeKeys::derive_from_seed(key_seed, identity);
+        if let Peer::Operator(index) = identity {
+            let owner = Peer::Operator(get_share_index(index, self.has_duplicate_share));
+            keys.bls = NodeKeys::derive_from_seed(key_seed, owner).bls;
+        }
+        KeyFile { format_version: FORMAT_VERSION, identity, keys }
+    }
+
+    /// The keys of `generate_genesis`.
+    pub(crate) fn generate_keys(&self) -> Vec<KeyFile> {
+        self.list_key_owners().map(|identity| self.derive_key(self.key_seed, identity)).collect()
+    }
+
+    /// As `write_static_files`, and first writes the settings, which mark the other files as ours.
+    pub(crate) fn write_files(&self, data_dir: &DataDir, genesis: &Genesis, keys: &[KeyFile]) -> Result<()> {
         write_json_durably(&data_dir.get_settings_path(), self)?;
+        self.write_static_files(data_dir, genesis, keys)
+    }
+
+    /// Durably writes `genesis`, and those of `keys` that this machine needs.
+    pub(crate) fn write_static_files(
+        &self,
+        data_dir: &DataDir,
+        genesis: &Genesis,
+        keys: &[KeyFile],
+    ) -> Result<()> {
         write_json(&data_dir.get_genesis_path(), genesis)?;
-        self.list_key_owners()
-            .filter(|identity| self.placement.get_machine(*identity) == self.machine)
-            .try_for_each(|identity| self.write_key(data_dir, identity))?;
-        self.write_auditor_key(data_dir)?;
+        let is_needed = |key: &&KeyFile| {
+            self.placement.get_machine(key.identity) == self.machine || key.identity == self.get_auditor()
+        };
+        keys.iter()
+            .filter(is_needed)
+            .try_for_each(|key| write_json(&data_dir.get_key_path(key.identity), key))?;
         data_dir.fsync_static_files()
     }
 
     /// `audit` and `export` connect to validators as the last writer, so every directory has its key.
-    pub fn write_auditor_key(&self, data_dir: &DataDir) -> Result<()> {
-        self.write_key(data_dir, Role::Gateway.to_identity(self.scenario.get_writer_count() - 1))
-    }
-
-    fn write_key(&self, data_dir: &DataDir, identity: Peer) -> Result<()> {
-        let mut keys = NodeKeys::derive_from_seed(self.key_seed, identity);
-        if let Peer::Operator(index) = identity {
-            let owner = Peer::Operator(get_share_index(index, self.has_duplicate_share));
-            keys.bls = NodeKeys::derive_from_seed(self.key_seed, owner).bls;
-        }
-        write_json(
-            &data_dir.get_key_path(identity),
-            &KeyFile { format_version: FORMAT_VERSION, identity, keys },
-        )
+    pub(crate) fn get_auditor(&self) -> Peer {
+        Role::Gateway.to_identity(self.scenario.get_writer_count() - 1)
     }
 
     /// The stored settings, unless there are none or their network was interrupted before it could commit.
@@ -258,7 +276,7 @@ impl Settings {
             data_dir.check_unused()?;
         }
         let settings = Self::new(scenario, Placement::create_local(), None);
-        settings.write_files(data_dir, &settings.generate_genesis())?;
+        settings.write_files(data_dir, &settings.generate_genesis(), &settings.generate_keys())?;
         MachineHistory::new().write_to(data_dir)?;
         Ok(settings)
     }

@@ -81,7 +81,6 @@ use crate::trusted::{TrustedValidator, intercept_read};
 use crate::write_trace::WriteTracer;
 
 const RECORDS_PATH: &str = "/v1/records";
-const CLOCK_FILE_NAME: &str = "clocks.bin";
 const INDEX_FILE_NAME: &str = "idempotency.index";
 /// The threads that verify fetched payloads or index the log.
 const MAX_DECODING_THREAD_COUNT: usize = 8;
@@ -213,7 +212,7 @@ fn start_gateway(
         ReceiptFile::open(&data_dir)?,
     )?;
     let app_observer = AppObserver::new(recorder, chain_index.clone(), is_launch_complete);
-    let clock_path = data_dir.join(CLOCK_FILE_NAME);
+    let clock_path = data_dir.join(wildgate_node::data_dir::CLOCK_FILE_NAME);
     let clock_file = ClockFile::open(&clock_path, committee.get_network_id())
         .with_context(|| format!("cannot open {}", clock_path.display()))?;
     let client_config = ClientConfig { producer, keys, addresses, tuning };

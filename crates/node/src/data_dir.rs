@@ -17,8 +17,11 @@ use crate::working_directory::enter_directory;
 pub const FORMAT_VERSION: u32 = 1;
 /// In a validator's directory. It only describes the log, and so is no data of its own.
 pub const OWNER_FILE_NAME: &str = "owner.json";
+/// In a gateway's directory.
+pub const CLOCK_FILE_NAME: &str = "clocks.bin";
 /// `mkfs` creates it at the root of a volume, where only root can read it.
 const LOST_AND_FOUND_NAME: &str = "lost+found";
+const MARKER_EXTENSION: &str = "wildgate-marker";
 const FSYNC_THREAD_COUNT: usize = 8;
 /// For secrets, and for whatever is locked: a user who can open a file or directory can also lock it.
 pub const PRIVATE_FILE_MODE: u32 = 0o600;
@@ -85,7 +88,7 @@ impl DataDir {
         self.0.join("settings.json")
     }
 
-    /// The name of `settings.json` until `--from` has copied all other files.
+    /// The name of `settings.json` until `--from` has written all other files.
     pub fn get_pending_settings_path(&self) -> PathBuf {
         self.0.join("settings.pending.json")
     }
@@ -106,13 +109,13 @@ impl DataDir {
         self.0.join("supervisor.pid")
     }
 
-    pub fn get_liveness_path(&self) -> PathBuf {
-        self.0.join("liveness.bin")
+    /// The empty file whose metadata distinguishes this directory from its copies.
+    pub fn get_marker_path(&self, id: u32) -> PathBuf {
+        self.0.join(format!("{id:08x}.{MARKER_EXTENSION}"))
     }
 
-    /// The file with which a user declares the directory a copy of a running network.
-    pub fn get_running_copy_path(&self) -> PathBuf {
-        self.0.join("running-copy")
+    pub fn is_marker_path(&self, path: &Path) -> bool {
+        path.parent() == Some(&self.0) && path.extension() == Some(MARKER_EXTENSION.as_ref())
     }
 
     pub fn get_key_dir(&self) -> PathBuf {
@@ -180,8 +183,6 @@ impl DataDir {
             self.get_lock_path(),
             self.get_lease_path(),
             self.get_pid_path(),
-            self.get_liveness_path(),
-            self.get_running_copy_path(),
             self.get_supervisor_log_path(),
             self.get_observation_dir(),
         ];
@@ -189,6 +190,7 @@ impl DataDir {
             .into_iter()
             .chain(roles.map(|role| self.get_role_dir(role)))
             .any(|own| path.starts_with(own))
+            || self.is_marker_path(path)
             || is_node_file(self.get_key_dir())
             || is_node_file(self.get_log_dir())
     }

@@ -99,6 +99,8 @@ pub struct NodeConfig {
 /// `host:port` addresses, by node index.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AddressBook {
+    /// That of `network.json`. A handshake fails between two instances, such as a network and its restored snapshot.
+    pub instance_id: String,
     pub validators: Vec<NodeAddresses>,
     pub operators: Vec<NodeAddresses>,
 }

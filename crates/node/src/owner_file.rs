@@ -1,12 +1,9 @@
 //! `owner.json`: names the validator that a log belongs to.
 
 use std::collections::BTreeSet;
-use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use wildgate_types::ValidatorIndex;
-
-use crate::data_dir::{OWNER_FILE_NAME, read_versioned_json, write_json_durably};
 
 /// Exists where the samples do not suffice: with `data_shards = 1`, under which all validators have equal shards, and
 /// once foreign data was found, whose samples may be repaired before the rest. A damaged file is written again.
@@ -20,18 +17,4 @@ pub struct OwnerFile {
     #[serde(default)]
     pub previous_salts: BTreeSet<u32>,
     pub has_foreign_data: bool,
-}
-
-impl OwnerFile {
-    /// Makes the file in `directory`, if there is one, accept the log with `salt` as its validator's.
-    pub fn accept_salt(directory: &Path, salt: u32) -> anyhow::Result<()> {
-        let path = directory.join(OWNER_FILE_NAME);
-        if let Ok(mut file) = read_versioned_json::<Self>(&path)
-            && file.log_salt != salt
-            && file.previous_salts.insert(salt)
-        {
-            write_json_durably(&path, &file)?;
-        }
-        Ok(())
-    }
 }

@@ -67,6 +67,12 @@ impl Network {
         Self::launch(LaunchOptions { network, ..LaunchOptions::default() }).await
     }
 
+    /// As `start`, with the records of a file from `save_snapshot`.
+    pub async fn start_from_snapshot(path: &Path, network: NetworkOptions) -> Result<Self, Error> {
+        Self::launch(LaunchOptions { network, from_dir: Some(path.to_owned()), ..LaunchOptions::default() })
+            .await
+    }
+
     /// The default for `options.executable` is `WILDGATE_BINARY`, or else `wildgate` on `PATH`.
     pub async fn launch(mut options: LaunchOptions) -> Result<Self, Error> {
         let executable = options.executable.get_or_insert_with(get_default_executable).clone();
@@ -220,6 +226,11 @@ impl Network {
 
     pub async fn export_log(&self, path: &Path) -> Result<(), Error> {
         self.run_command("export", &["--".as_ref(), path.as_os_str()]).await
+    }
+
+    /// Writes one file with every record that is confirmed by now, for `start_from_snapshot`.
+    pub async fn save_snapshot(&self, path: &Path) -> Result<(), Error> {
+        self.run_command("snapshot", &["--".as_ref(), path.as_os_str()]).await
     }
 
     /// Fails, with the findings, unless the network has kept every promise.

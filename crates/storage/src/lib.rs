@@ -26,4 +26,4 @@ pub use log_chain::LogChain;
 pub use page_file::PageFile;
 pub use reader::LogReader;
 pub use replay::Damage;
-pub use truncation::{roll_back, truncate_at_offset, truncate_from_height};
+pub use truncation::roll_back;

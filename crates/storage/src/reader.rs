@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::{FileExt as _, MetadataExt as _};
+use std::os::unix::fs::MetadataExt as _;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
@@ -12,7 +12,7 @@ use wildgate_types::{
 };
 
 use crate::error::IoContext as _;
-use crate::frame::{BodyCodec, DataBody, FRAME_HEADER_BYTES, FileHeader, FrameFile, Location};
+use crate::frame::{BodyCodec, DataBody, FileHeader, FrameFile, Location};
 use crate::height_table::{HeightEntry, HeightTable};
 use crate::index::{Index, MISSING_DATA, NO_BATCHES};
 use crate::replay::{Replay, ReplayEvent};
@@ -118,14 +118,6 @@ impl LogReader {
 
     pub fn get_damage(&self) -> Damage {
         self.0.damage
-    }
-
-    /// The offset of the corruption, if that frame's header is all zeros. A reader that overtakes the writer copies the
-    /// zeros after the last frame, and then later frames.
-    pub fn find_zero_gap(&self) -> Option<u64> {
-        let (offset, mut header) = (self.0.damage.corrupt_offset?, [0; FRAME_HEADER_BYTES]);
-        self.0.frames.file.read_exact_at(&mut header, offset).ok()?;
-        (header == [0; FRAME_HEADER_BYTES]).then_some(offset)
     }
 
     pub fn get_committed_height(&self) -> Height {

@@ -8,7 +8,7 @@ use wildgate_types::{Block, Height};
 use crate::StorageError;
 use crate::error::IoContext as _;
 use crate::frame::{
-    BodyCodec, Entry, FILE_HEADER_BYTES, FRAME_HEADER_BYTES, FrameFile, FrameHeader, FrameKind, Location,
+    BodyCodec, FILE_HEADER_BYTES, FRAME_HEADER_BYTES, FrameFile, FrameHeader, FrameKind, Location,
 };
 use crate::index::{EntryError, Index};
 
@@ -41,11 +41,6 @@ pub enum ReplayEvent<'a> {
     FsyncPoint {
         offset: u64,
         committed_height: Height,
-    },
-    /// A block frame, committed later or not.
-    Block {
-        offset: u64,
-        height: Height,
     },
     Committed(&'a Block),
 }
@@ -137,9 +132,6 @@ impl Replay {
             let location = Location { offset, body_size: header.body_size };
             if header.matches_body(&bytes) {
                 let entry = self.codec.decode_entry(header.kind, &bytes).ok_or_else(create_encoding_error)?;
-                if let Entry::Block(block) = &entry {
-                    visit_event(ReplayEvent::Block { offset, height: block.get_height() });
-                }
                 match self
                     .index
                     .apply_entry(location, entry, |block| visit_event(ReplayEvent::Committed(block)))

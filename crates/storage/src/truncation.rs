@@ -13,11 +13,12 @@ use crate::height_table::HeightTable;
 use crate::index::Index;
 use crate::replay::{Replay, ReplayEvent};
 
-/// Returns the committed height.
-fn replay_log(
-    directory: &LockedDirectory,
-    visit_event: impl FnMut(ReplayEvent<'_>),
-) -> Result<Height, StorageError> {
+/// Returns the log in `directory` to an earlier fsynced state, as a restore from an old backup would:
+/// the last one with at most half of the committed heights.
+///
+/// Returns the height that is then committed. A directory without a log is left as it is.
+pub fn roll_back(directory: &Path) -> Result<Height, StorageError> {
+    let (directory, mut fsync_points) = (LockedDirectory::acquire_lock(directory)?, Vec::new());
     let path = &directory.log_path;
     if !path.try_exists().name_operation("open", path)? {
         return Ok(Height(0));
@@ -25,41 +26,14 @@ fn replay_log(
     let file = directory.open_log()?;
     let FileHeader { network_id, salt } = FileHeader::read_header(&file, path)?;
     let index = Index::new(network_id, HeightTable::default());
-    Ok(Replay::read_log(&FrameFile::new(file, path, salt), index, visit_event)?.index.get_committed_height())
-}
-
-fn truncate_log(directory: &LockedDirectory, size: u64) -> Result<(), StorageError> {
-    directory.replace_log(directory.open_log()?.take(size))
-}
-
-/// Returns the log in `directory` to an earlier fsynced state, as a restore from an old backup would:
-/// the last one with at most half of the committed heights.
-///
-/// Returns the height that is then committed. A directory without a log is left as it is.
-pub fn roll_back(directory: &Path) -> Result<Height, StorageError> {
-    let (directory, mut fsync_points) = (LockedDirectory::acquire_lock(directory)?, Vec::new());
-    let committed_height = replay_log(&directory, |event| {
+    let replay = Replay::read_log(&FrameFile::new(file, path, salt), index, |event| {
         if let ReplayEvent::FsyncPoint { offset, committed_height } = event {
             fsync_points.push((offset, committed_height));
         }
     })?;
+    let committed_height = replay.index.get_committed_height();
     match fsync_points.iter().rfind(|(_, height)| height.0 <= committed_height.0 / 2) {
-        Some(&(offset, height)) => truncate_log(&directory, offset).map(|()| height),
+        Some(&(offset, height)) => directory.replace_log(directory.open_log()?.take(offset)).map(|()| height),
         None => Ok(committed_height),
     }
-}
-
-/// Drops the frame at `offset` and all later ones. Unlike after corruption, the voting state before them stays valid.
-pub fn truncate_at_offset(directory: &Path, offset: u64) -> Result<(), StorageError> {
-    truncate_log(&LockedDirectory::acquire_lock(directory)?, offset)
-}
-
-/// Returns the log in `directory` to its state before it had any block at `first_height` or above.
-pub fn truncate_from_height(directory: &Path, first_height: Height) -> Result<(), StorageError> {
-    let (directory, mut size) = (LockedDirectory::acquire_lock(directory)?, None);
-    replay_log(&directory, |event| match event {
-        ReplayEvent::Block { offset, height } if height >= first_height => size = size.or(Some(offset)),
-        _ => {}
-    })?;
-    size.map_or(Ok(()), |size| truncate_log(&directory, size))
 }

@@ -22,8 +22,8 @@ use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::fault::{Fault, FaultChange, FaultFields, FaultId, FaultRecord, FaultType};
 use wildgate_control::history::CONFIRMATIONS_PATH;
 use wildgate_control::plan::FaultPlan;
+use wildgate_control::snapshot::{NODE_FILES_PATH, read_node_files};
 use wildgate_control::{NetworkState, ProcessState, Timeline, translate_type_names};
-use wildgate_node::receipt_file::read_receipt_blocks;
 use wildgate_node::role::Role;
 use wildgate_node::working_directory::expand_working_directory;
 
@@ -94,9 +94,11 @@ fn create_machine_routes() -> Router<Arc<Supervisor>> {
         supervisor.adopt_gateway(key_file).await.map(|url| Json(json!({"url": url}))).map_err(convert_error)
     };
     let list_confirmations = async move |State(supervisor): SupervisorExtractor| {
-        let history = supervisor.state.lock().collect_history();
-        read_receipt_blocks(&supervisor.environment.data_dir, history.started_nodes)
-            .map(|blocks| Json(Vec::from_iter(history.confirmed_blocks.into_iter().chain(blocks))))
+        supervisor.list_confirmations().map(Json).map_err(convert_error)
+    };
+    let list_node_files = async move |State(supervisor): SupervisorExtractor| {
+        read_node_files(&supervisor.environment.data_dir, supervisor.get_settings())
+            .map(Json)
             .map_err(convert_error)
     };
     Router::new()
@@ -105,6 +107,7 @@ fn create_machine_routes() -> Router<Arc<Supervisor>> {
         .route("/v1/machine/gateways", post(adopt_gateway))
         .route(CONFIRMATIONS_PATH, get(list_confirmations))
         .route(MACHINE_TRACE_PATH, post(get_machine_trace))
+        .route(NODE_FILES_PATH, get(list_node_files))
         .route(PLAN_PATH, post(update_plan))
         .route(REGISTRATION_PATH, post(register_machine))
         .layer(DefaultBodyLimit::max(MAX_MACHINE_MESSAGE_BYTES))

@@ -19,10 +19,10 @@ use wildgate_control::launcher::{
     LaunchRequest, LaunchResponse, LaunchResult, LauncherMessage, NetworkSnapshot,
 };
 use wildgate_control::lock::acquire_lock;
-use wildgate_control::network_copy::{copy_network, remove_interrupted_copy};
 use wildgate_control::plan::{FaultPlan, READY_TIMEOUT};
 use wildgate_control::settings::Settings;
 use wildgate_control::signals::{SIGNAL_GRACE_PERIOD, StopSignals};
+use wildgate_control::snapshot::{RestoreSummary, remove_interrupted_restore};
 use wildgate_control::temporary_dir::TemporaryDataDir;
 use wildgate_node::data_dir::{
     DataDir, KeyFile, ignore_not_found, is_present, open_log, remove_directory, remove_empty_directory,
@@ -33,14 +33,13 @@ use wildgate_node::ownership::switch_to_network_owner;
 use wildgate_node::process_limits::{check_descriptor_limit, pin_to_cores};
 use wildgate_node::role::Role;
 use wildgate_node::working_directory::expand_working_directory;
+use wildgate_snapshot::restore_network;
 use wildgate_types::Peer;
 
 use crate::findings::FindingState;
-use crate::limits::check_stored_validators;
-use crate::liveness_file::record_launch;
-use crate::log_alignment::prepare_logs;
 use crate::machines::MachineLinks;
 use crate::node::NodeEnvironment;
+use crate::resume::{check_directory, record_launch, select_instance_id};
 use crate::sockets::{Listeners, bind_listeners, create_control_request, create_node_requests};
 use crate::trace::{MachineTrace, TraceCollector};
 use crate::{LifecyclePhase, NetworkClock, State, Supervisor, control};
@@ -106,10 +105,10 @@ async fn serve_as_supervisor() -> Result<()> {
     // Terminal signals then reach only the launcher, and a detached network survives its terminal.
     // Under some versions of gVisor the call returns 0, which `rustix` takes for a process id.
     nix::unistd::setsid().context("setsid failed")?;
-    let (supervisor, listener) =
+    let (supervisor, listener, restore_summary) =
         prepare_supervisor(&request).await.inspect_err(|error| send_launch_result(Err(error)))?;
     let result = tokio::select! {
-        result = supervisor.run_network() => result,
+        result = supervisor.run_network(restore_summary) => result,
         result = control::serve_control(Arc::clone(&supervisor), listener) => result,
         _ = signals.receive_signal() => Ok(()),
         () = launcher.wait_for_close() => Ok(()),
@@ -137,10 +136,6 @@ async fn serve_as_supervisor() -> Result<()> {
 
 fn load_settings(data_dir: &DataDir, request: &LaunchRequest) -> Result<(Settings, MachineHistory)> {
     let scenario = &request.scenario;
-    remove_interrupted_copy(data_dir)?;
-    if let Some(source) = &request.from_dir {
-        copy_network(source, data_dir, scenario, !request.is_temporary)?;
-    }
     let settings = match Settings::read_resumable(data_dir)? {
         Some(settings) => settings,
         None => Settings::create_local(data_dir, scenario.clone())?,
@@ -154,7 +149,7 @@ fn load_settings(data_dir: &DataDir, request: &LaunchRequest) -> Result<(Setting
     let mut history = if is_fresh_copy {
         MachineHistory::new()
     } else {
-        MachineHistory::remove_stale_files(data_dir, data_dir)?;
+        MachineHistory::remove_stale_files(data_dir)?;
         MachineHistory::read_from(data_dir)?
     };
     if settings.placement.hosts.len() == 1 {
@@ -165,7 +160,9 @@ fn load_settings(data_dir: &DataDir, request: &LaunchRequest) -> Result<(Setting
 }
 
 /// Takes the directory, binds every port and creates the node tasks. No process is started yet.
-async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>, TcpListener)> {
+async fn prepare_supervisor(
+    request: &LaunchRequest,
+) -> Result<(Arc<Supervisor>, TcpListener, Option<RestoreSummary>)> {
     if !request.cores.is_empty() {
         pin_to_cores(&request.cores)?;
     }
@@ -179,18 +176,20 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     let data_dir = &request.data_dir.enter_directory()?;
     switch_to_network_owner(data_dir)?;
     let lock = acquire_lock(data_dir).await?;
+    remove_interrupted_restore(data_dir)?;
+    let restore_summary = request
+        .source
+        .as_ref()
+        .map(|source| restore_network(source, data_dir, &request.scenario))
+        .transpose()?;
     let (stored_settings, mut history) = load_settings(data_dir, request)?;
     lock.record_owner(data_dir)?;
     separate_hard_links(data_dir, &stored_settings.scenario, lock)?;
     rustix::stdio::dup2_stderr(open_log(&data_dir.get_supervisor_log_path())?)?;
     let mut settings = stored_settings.clone();
     settings.apply_launch_options(request.port, &request.access)?;
-    // A snapshot has the original's inode number, and needs its own instance id. A reboot can change the device alone.
-    if let Ok(previous) = NetworkDescriptor::read_from(data_dir.get_path())
-        && previous.is_from_other_device(data_dir)?
-        && previous.data_dir.as_deref() != Some(request.data_dir.get_path())
-    {
-        settings.renew_copy_id();
+    if !settings.is_spread() {
+        settings.instance_id = Some(select_instance_id(data_dir, &request.data_dir, &settings, &history)?);
     }
     let directory_inode = (!settings.is_spread()).then(|| data_dir.read_inode()).transpose()?;
     remove_file(&data_dir.get_findings_path())?;
@@ -200,19 +199,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
         settings.count_required_descriptors(),
         settings.scenario.get_node_count(Role::Validator),
     )?;
-    let empty_nodes = history.empty_nodes.clone();
-    if !settings.is_spread() {
-        prepare_logs(
-            data_dir,
-            request.from_dir.as_ref().unwrap_or(data_dir),
-            &settings.scenario,
-            &mut history,
-        )?;
-    }
-    check_stored_validators(data_dir, &settings, &history)?;
-    if !settings.is_spread() {
-        record_launch(data_dir, &history)?;
-    }
+    check_directory(data_dir, &settings, &history)?;
     let plan = FaultPlan::from_history(&settings.scenario, &history);
     let (network_id, tuning) = (data_dir.read_genesis()?.compute_network_id(), settings.compute_tuning());
     let mut addresses = NetworkAddresses {
@@ -237,6 +224,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     if addresses.settings != stored_settings {
         write_json_durably(&data_dir.get_settings_path(), &addresses.settings)?;
     }
+    record_launch(data_dir, &addresses.settings, &mut history)?;
     let address_book = addresses.create_descriptor(&plan.lasting).build_address_book();
     let state = State {
         plan,
@@ -277,11 +265,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     for (identity, listeners) in identities.into_iter().zip(listeners) {
         supervisor.add_node(identity, KeyFile::read_from(&data_dir.get_key_path(identity))?.keys, listeners);
     }
-    // A node that stays down must be listed at the next stop too.
-    for (identity, node) in &mut supervisor.state.lock().nodes {
-        node.was_wiped = empty_nodes.contains(identity);
-    }
-    Ok((supervisor, control_listener))
+    Ok((supervisor, control_listener, restore_summary))
 }
 
 fn bind_ports(
@@ -316,10 +300,15 @@ fn check_and_fsync_files(data_dir: &DataDir, is_generated: bool) -> Result<()> {
 
 impl Supervisor {
     /// Returns only an error, or when the data directory is removed.
-    async fn run_network(self: &Arc<Self>) -> Result<()> {
+    async fn run_network(self: &Arc<Self>, restore_summary: Option<RestoreSummary>) -> Result<()> {
         let report_launch = async {
             let descriptor = self.launch_nodes().await?;
-            send_launch_result(Ok(LaunchResponse { descriptor, initial_state: self.get_network_state() }));
+            send_launch_result(Ok(LaunchResponse {
+                descriptor,
+                initial_state: self.get_network_state(),
+                restore_summary,
+            }));
+            self.wait_for_confirmations().await?;
             std::future::pending().await
         };
         tokio::select! {
@@ -344,6 +333,7 @@ impl Supervisor {
         }
         let fsync = tokio::task::spawn_blocking(move || check_and_fsync_files(&data_dir, is_generated));
         if is_spread {
+            self.compare_confirmations().await?;
             self.announce_start().await?;
             self.apply_plan().await?;
         }

@@ -14,17 +14,15 @@ mod gateway_files;
 mod gateway_permit;
 mod launch;
 mod launch_progress;
-mod leftover_logs;
 mod limits;
-mod liveness_file;
-mod log_alignment;
 mod machines;
 mod modification_times;
 mod node;
-mod node_log;
 mod openapi;
 mod reconcile;
 mod registration;
+mod restored_machine;
+mod resume;
 mod sockets;
 mod status;
 mod test_controls;
@@ -102,7 +100,6 @@ struct LocalNode {
     loss_number: u64,
     /// `NodeEffects::can_lag` of the directive.
     can_lag: bool,
-    was_wiped: bool,
     /// Only for a gateway on one of several machines.
     permit: Option<gateway_permit::GatewayPermit>,
 }

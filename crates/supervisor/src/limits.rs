@@ -26,7 +26,7 @@ fn check_recoverable(settings: &Settings, lost_indexes: &[u16], cause: &str) -> 
     ensure!(
         lost_count <= limit.into(),
         "the network cannot recover: {lost_count} validators {cause}, among them {:?}, and it tolerates at most \
-         {limit}; restore their directories, or use another --data-dir",
+         {limit}; restore their directories, or on one machine start a copy with `wildgate up --from DIR --data-dir NEW_DIR`",
         &lost_indexes[..lost_count.min(MAX_LISTED_INDEX_COUNT)]
     );
     Ok(())

@@ -15,7 +15,6 @@ use wildgate_control::state::ProcessState;
 use wildgate_node::data_dir::{remove_file, write_json_durably};
 use wildgate_node::role::Role;
 use wildgate_node::{AddressBook, NodeConfig, get_unix_time_ms};
-use wildgate_storage::LOG_FILE_NAME;
 use wildgate_types::{Height, Hostility, NodeKeys, Peer, ValidatorIndex};
 
 use crate::gateway_permit::GatewayPermit;
@@ -59,7 +58,6 @@ impl LocalNode {
             let is_previous_applied = self.handle.status.borrow().crash_count == next.crash_count;
             next.disk = if is_previous_applied { disk } else { disk.max(next.disk) };
             next.crash_count += 1;
-            self.was_wiped |= disk == Disk::Wipe;
         }
         self.crash_ids = effects.crashes.iter().map(|(id, _)| *id).collect();
         self.loss_number = losses.iter().map(|(number, _)| *number).fold(self.loss_number, u64::max);
@@ -166,14 +164,7 @@ impl Supervisor {
         let permit = needs_permit.then(GatewayPermit::default);
         self.state.lock().nodes.insert(
             identity,
-            LocalNode {
-                handle,
-                crash_ids: Vec::new(),
-                loss_number: 0,
-                can_lag: false,
-                was_wiped: false,
-                permit,
-            },
+            LocalNode { handle, crash_ids: Vec::new(), loss_number: 0, can_lag: false, permit },
         );
     }
 
@@ -287,8 +278,9 @@ impl Supervisor {
         state.update_fault_log();
         state.update_request_counts();
         let (records, confirmed_height) = (state.list_active_faults(), state.get_confirmed_height());
-        let may_start =
-            state.history.is_replacement.is_some() && *self.phase.borrow() < LifecyclePhase::Stopping;
+        let may_start = state.history.is_replacement.is_some()
+            && !state.history.awaits_confirmations
+            && *self.phase.borrow() < LifecyclePhase::Stopping;
         let mut history = state.build_history(&state.plan);
         // No directive depends on this version, so faults can end on a full disk. `store_statuses` stores it.
         history.lasting.majority_version = state.history.lasting.majority_version;
@@ -316,7 +308,9 @@ impl Supervisor {
                 }
             }
             if next.should_run && history.started_nodes.insert(identity) {
-                next.is_first_start = history.is_replacement == Some(false);
+                // A snapshot may lack one operator's files, which only a later start copies from the others.
+                let is_restored_operator = role == Role::Operator && settings.copy_id != 0;
+                next.is_first_start = history.is_replacement == Some(false) && !is_restored_operator;
                 // Gateways confirm writes before the network is ready, and those of other machines at any time.
                 next.was_network_ready =
                     history.was_ready || history.has_committed || settings.placement.hosts.len() > 1;
@@ -452,20 +446,7 @@ impl Supervisor {
                     tracing::warn!("cannot set the modification times in {}: {error:#}", path.display());
                 }
             }
-            let mut history = state.collect_history();
-            history.lacks_clean_stop &= !has_descriptor;
-            if !self.get_settings().is_spread() {
-                let is_empty = |node: &Peer| {
-                    matches!(
-                        self.environment.data_dir.get_node_dir(*node).join(LOG_FILE_NAME).try_exists(),
-                        Ok(false)
-                    )
-                };
-                // Files can also be absent because their volume is unreachable.
-                let wiped = state.nodes.iter().filter(|(_, node)| node.was_wiped);
-                history.empty_nodes = wiped.map(|(identity, _)| *identity).filter(is_empty).collect();
-            }
-            result = result.and(self.store_descriptor(state)).and(self.store_history(state, history));
+            result = result.and(self.store_descriptor(state)).and(self.record_stop(state, has_descriptor));
         }
         if let Err(error) = result {
             tracing::error!("{error:#}");

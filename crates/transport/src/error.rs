@@ -21,6 +21,8 @@ pub(crate) enum ConnectionError {
     WireVersion { local: u16, remote: u16 },
     #[error("the peer belongs to network {remote}; this node belongs to network {local}")]
     Network { local: Digest, remote: Digest },
+    #[error("the peer has another instance_id: one side belongs to a copy or a restore of this network")]
+    Instance,
     #[error("the peer claims to be {0}, which is not a peer in this node's genesis")]
     UnknownPeer(Peer),
     #[error("expected {expected} at this address, found {actual}")]

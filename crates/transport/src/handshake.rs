@@ -4,7 +4,7 @@
 //! 2. The listener sends its preamble and, if it accepts the dialer's, the second Noise message.
 //! 3. The dialer sends an empty ciphertext, so that a replay of step 1 cannot replace a connection.
 //!
-//! Both preambles form the Noise prologue. The pre-shared key is the X25519 secret of the two
+//! Both preambles and the instance id form the Noise prologue. The pre-shared key is the X25519 secret of the two
 //! genesis keys. That takes two scalar multiplications per side where `KK` takes four. It gives up
 //! only resistance to impersonation towards a node whose own key is stolen, which is faulty anyway.
 
@@ -22,26 +22,30 @@ use crate::framing::TAG_BYTES;
 use crate::noise::{ExchangeKey, KEY_BYTES, create_builder};
 
 const MAGIC: [u8; 8] = *b"wildgate";
-const WIRE_VERSION: u16 = 6;
+const WIRE_VERSION: u16 = 7;
 const NOISE_PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
-/// The magic, wire version, network id and identity, padded with zeros.
+/// The magic, wire version, network id and identity, padded with zeros, and then the instance tag.
 const PREAMBLE_BYTES: usize = 48;
+/// The start of the instance id's hash. It only names the cause of a refusal, which the prologue enforces.
+const INSTANCE_TAG_BYTES: usize = 3;
 /// An ephemeral public key and an empty ciphertext.
 const NOISE_MESSAGE_BYTES: usize = KEY_BYTES + TAG_BYTES;
 
 pub(crate) struct Credentials {
     pub committee: Arc<Committee>,
     pub identity: Peer,
+    instance_hash: Digest,
     secret_key: ExchangeKey,
     /// So that neither a redial nor a forged greeting costs a scalar multiplication for them.
     shared_keys: Mutex<BTreeMap<Peer, Digest>>,
 }
 
 impl Credentials {
-    pub fn new(committee: Arc<Committee>, identity: Peer, keys: &NodeKeys) -> Self {
+    pub fn new(committee: Arc<Committee>, identity: Peer, keys: &NodeKeys, instance_id: &str) -> Self {
         Self {
             committee,
             identity,
+            instance_hash: hash_parts(&[instance_id.as_bytes()]),
             secret_key: ExchangeKey::new(&keys.transport.0),
             shared_keys: Mutex::default(),
         }
@@ -61,7 +65,8 @@ impl Credentials {
 
     fn encode_preamble(&self, identity: Peer) -> Vec<u8> {
         let mut preamble = encode_value(&(MAGIC, WIRE_VERSION, self.committee.get_network_id(), identity));
-        preamble.resize(PREAMBLE_BYTES, 0);
+        preamble.resize(PREAMBLE_BYTES - INSTANCE_TAG_BYTES, 0);
+        preamble.extend(&self.instance_hash.0[..INSTANCE_TAG_BYTES]);
         preamble
     }
 
@@ -76,6 +81,8 @@ impl Credentials {
             Err(ConnectionError::WireVersion { local: WIRE_VERSION, remote: version })
         } else if remote != local {
             Err(ConnectionError::Network { local, remote })
+        } else if !preamble.ends_with(&self.instance_hash.0[..INSTANCE_TAG_BYTES]) {
+            Err(ConnectionError::Instance)
         } else {
             Peer::deserialize(&mut preamble).map_err(|_| ConnectionError::Preamble)
         }
@@ -84,7 +91,8 @@ impl Credentials {
     fn create_noise_state(&self, peer: Peer, is_dialer: bool) -> Result<HandshakeState, ConnectionError> {
         let shared_key = self.derive_shared_key(peer)?;
         let identities = if is_dialer { [self.identity, peer] } else { [peer, self.identity] };
-        let prologue = identities.map(|identity| self.encode_preamble(identity)).concat();
+        let mut prologue = identities.map(|identity| self.encode_preamble(identity)).concat();
+        prologue.extend(self.instance_hash.0);
         let builder = create_builder(NOISE_PROTOCOL)?.prologue(&prologue)?.psk(0, &shared_key.0)?;
         Ok(if is_dialer { builder.build_initiator() } else { builder.build_responder() }?)
     }

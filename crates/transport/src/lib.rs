@@ -115,7 +115,7 @@ impl Transport {
             has_mesh: dialer::is_mesh_affordable(&addresses.validators),
             is_leader_turn_near: AtomicBool::default(),
             dial_window: DialWindow::new(committee.get_validator_count()),
-            credentials: Credentials::new(committee, identity, keys),
+            credentials: Credentials::new(committee, identity, keys, &addresses.instance_id),
             throttle_count: AtomicU64::default(),
             new_block_count: AtomicU32::default(),
             start_time: Instant::now(),

@@ -50,7 +50,10 @@ impl Network {
             peer: listener.local_addr().unwrap().to_string(),
             http: String::new(),
         };
-        AddressBook { validators: self.listeners.iter().map(get_addresses).collect(), operators: vec![] }
+        AddressBook {
+            validators: self.listeners.iter().map(get_addresses).collect(),
+            ..AddressBook::default()
+        }
     }
 
     fn start_node(&self, identity: Peer) -> Node {
@@ -176,6 +179,21 @@ async fn a_peer_of_another_network_is_refused_with_both_network_ids() {
     for committee in [&network.committee, &other_committee] {
         assert!(error.contains(&committee.get_network_id().to_string()), "{error}");
     }
+    assert!(!validator.transport.is_connected(PRODUCER));
+}
+
+#[tokio::test]
+async fn a_peer_of_another_instance_is_refused() {
+    let network = Network::new();
+    let validator = network.start_node(FIRST);
+    let addresses = AddressBook { instance_id: "restored".into(), ..network.list_addresses() };
+    let (keys, (faults, receiver)) =
+        (NodeKeys::derive_from_seed(SEED, PRODUCER), watch::channel(NodeFaults::default()));
+    let (transport, events) =
+        Transport::start(network.committee.clone(), PRODUCER, &keys, addresses, None, receiver).unwrap();
+    let mut producer = Node { transport, events, faults };
+    producer.wait_for_event(TransportEvent::Disconnected(FIRST)).await;
+    assert!(producer.transport.get_dial_error(FIRST).unwrap().contains("another instance_id"));
     assert!(!validator.transport.is_connected(PRODUCER));
 }
 

@@ -37,7 +37,7 @@ use wildgate_server::ChainIndex;
 use wildgate_shards::{CopyFetcher, LocalShards, OwnShardFetcher, ShardFetcher};
 use wildgate_storage::{Log, LogReader};
 use wildgate_transport::{AsyncPoller, Transport, TransportEvent};
-use wildgate_types::{Committee, LogRecord, Peer, ValidatorIndex, VotingState};
+use wildgate_types::{CommitProof, Committee, History, LogRecord, Peer, ValidatorIndex, VotingState};
 
 use crate::counters::Counters;
 use crate::driver::Driver;
@@ -100,7 +100,7 @@ async fn serve_as_validator(context: NodeContext) -> anyhow::Result<()> {
     };
     ensure!(index.to_usize() < committee.get_validator_count(), "validator {index} is not in genesis");
     let RestoredLog { mut log, chain, chain_index } = restore_log(&config.data_dir, &committee, index)?;
-    write_genesis_state(&mut log, &mut config, &committee)?;
+    write_initial_state(&mut log, &mut config, &committee)?;
     let addresses = std::mem::take(&mut config.addresses);
     let (transport, poller) = Transport::start_with_poller(
         committee.clone(),
@@ -216,11 +216,17 @@ async fn wait_for_connections(
     Ok(early_events)
 }
 
-/// Writes the genesis voting state at the first start, so that its absence later proves a loss.
-fn write_genesis_state(log: &mut Log, config: &mut NodeConfig, committee: &Committee) -> anyhow::Result<()> {
+/// Writes a voting state at the first start, so that its absence later proves a loss. After `init --from`, the log
+/// already has a chain, and the validator locks on its last certificate.
+fn write_initial_state(log: &mut Log, config: &mut NodeConfig, committee: &Committee) -> anyhow::Result<()> {
     config.is_first_start &= log.get_voting_state().is_none() && log.get_damage().corrupt_offset.is_none();
     if config.is_first_start {
-        log.append(&[LogRecord::VotingState(VotingState::create_genesis(committee))])?;
+        let mut state = VotingState::create_genesis(committee);
+        if let Some(CommitProof { certificate, .. }) = log.get_latest_proof() {
+            (state.last_voted, state.highest_certificate) = (certificate.vote.rank, certificate);
+            config.is_first_start = false;
+        }
+        log.append(&[LogRecord::VotingState(state)])?;
         log.fsync_file()?;
     }
     Ok(())

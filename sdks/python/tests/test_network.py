@@ -147,6 +147,16 @@ def test_copies_of_a_stopped_network_are_independent(tmp_path: Path) -> None:
             assert [record["data"] for record in copy.client.read_records()] == [0, data]
 
 
+def test_network_starts_from_snapshot(tmp_path: Path) -> None:
+    with Network.start(validators=4) as network:
+        network.client.submit_records([{"kind": "bet", "data": 0}])
+        network.save_snapshot(tmp_path / "seeded.snapshot")
+        network.client.submit_records([{"kind": "bet", "data": 1}])
+    with Network.start(from_snapshot=tmp_path / "seeded.snapshot") as restored:
+        restored.client.submit_records([{"kind": "bet", "data": 2}])
+        assert [record["data"] for record in restored.client.read_records()] == [0, 2]
+
+
 def test_attached_network_keeps_running(wildgate_network: Network) -> None:
     Network.attach(wildgate_network.data_dir).close()
     assert all(map(is_running, list_pids(wildgate_network)))

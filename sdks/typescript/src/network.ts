@@ -23,6 +23,8 @@ export interface NetworkOptions {
   seed?: Integer;
   beaconMode?: "periodic" | "on_demand";
   allowForcedDraws?: boolean;
+  /** A file from `saveSnapshot`, with whose records the network starts. */
+  fromSnapshot?: string;
   /** The directory of a stopped network, of which a copy is started. */
   fromDir?: string;
   /** Without it, the data is in a temporary directory that is removed when the network ends. */
@@ -37,6 +39,7 @@ const OPTION_FLAGS = {
   seed: "--seed",
   beaconMode: "--beacon-mode",
   allowForcedDraws: "--allow-forced-draws",
+  fromSnapshot: "--from",
   fromDir: "--from",
   dataDir: "--data-dir",
 } as const;
@@ -235,6 +238,11 @@ export class Network {
 
   async exportLog(path: string): Promise<void> {
     await runCommand(["export", resolve(path), "--data-dir", this.dataDir]);
+  }
+
+  /** Writes one file with every record that is confirmed by now, for `start({ fromSnapshot: path })`. */
+  async saveSnapshot(path: string): Promise<void> {
+    await runCommand(["snapshot", resolve(path), "--data-dir", this.dataDir]);
   }
 
   /** Throws `WildgateError`, with the findings, unless the network has kept every promise. */

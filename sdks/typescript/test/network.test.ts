@@ -86,10 +86,13 @@ test("a stopped network can be copied but not attached, and another network at i
     );
     await assert.rejects(Network.attach(directory).healFaults(), /HTTP 421/);
     await network.client.submitRecords([{ kind: "bet", data: 1 }]);
+    await network.saveSnapshot(join(directory, "seeded.snapshot"));
   });
-  await runWithFreshNetwork({ fromDir: dataDir }, async ({ client }) => {
-    assert.equal((await client.submitRecords([{ kind: "bet", data: 2 }])).first_position, 1);
-  });
+  for (const source of [{ fromDir: dataDir }, { fromSnapshot: join(directory, "seeded.snapshot") }]) {
+    await runWithFreshNetwork(source, async ({ client }) => {
+      assert.equal((await client.submitRecords([{ kind: "bet", data: 2 }])).first_position, 1);
+    });
+  }
   assert.throws(() => Network.attach(dataDir), /is stopped/);
 });
 

@@ -336,5 +336,5 @@ fn too_few_shards_in_a_copy_of_a_running_network_cannot_be_judged() {
     edit_descriptor(directory.path(), |descriptor| {
         (descriptor.supervisor_pid, descriptor.directory_inode) = (Some(u32::MAX), Some("0".to_owned()));
     });
-    assert!(audit_data_dir(directory.path()).unwrap_err().to_string().contains("after `wildgate up`"));
+    assert!(audit_data_dir(directory.path()).unwrap_err().to_string().contains("`wildgate up --from`"));
 }

@@ -66,13 +66,19 @@ fn resolve_path(path: &Path) -> io::Result<PathBuf> {
     }
 }
 
-fn export_to_file(data_dir: &Path, path: &Path) -> Result<AuditReport> {
+/// The file that an atomic write of `path` replaces. Fails unless that is safe to replace.
+pub(super) fn resolve_output_path(path: &Path) -> Result<PathBuf> {
     let describe_failure = || format!("cannot write {}", path.display());
     // The rename would replace a device or a pipe instead of writing to it.
     ensure!(path.is_file() || !path.exists(), "{}: it is not a regular file", describe_failure());
-    let descriptor = find_linked_descriptor(path);
     let path = resolve_path(path).with_context(describe_failure)?;
     ensure!(!is_network_file(&path), "{}: the path belongs to a network's data", describe_failure());
+    Ok(path)
+}
+
+fn export_to_file(data_dir: &Path, path: &Path) -> Result<AuditReport> {
+    let describe_failure = || format!("cannot write {}", path.display());
+    let (descriptor, path) = (find_linked_descriptor(path), resolve_output_path(path)?);
     if let Some(descriptor) = descriptor {
         return export_to_descriptor(data_dir, descriptor);
     }

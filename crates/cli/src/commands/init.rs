@@ -1,15 +1,20 @@
 //! `wildgate init`
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use wildgate_control::{InitOptions, InitSummary, init_network};
+use wildgate_snapshot::init_from_snapshot;
 
 use crate::arguments::DataDirArguments;
 use crate::output::{OutputArguments, print_diagnostic};
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// Start with the records and keys of a file from `wildgate snapshot`; --scenario and --hostile replace its faults
+    #[arg(long = "from", value_name = "FILE")]
+    snapshot: Option<PathBuf>,
     #[command(flatten)]
     data_dir: DataDirArguments,
     #[command(flatten)]
@@ -18,8 +23,11 @@ pub struct Arguments {
     options: InitOptions,
 }
 
-pub fn run_init(Arguments { data_dir, output, options }: Arguments) -> Result<ExitCode> {
-    let summary = init_network(data_dir.get_path(), &options)?;
+pub fn run_init(Arguments { snapshot, data_dir, output, options }: Arguments) -> Result<ExitCode> {
+    let summary = match snapshot {
+        Some(snapshot) => init_from_snapshot(&snapshot, data_dir.get_path(), &options)?,
+        None => init_network(data_dir.get_path(), &options)?,
+    };
     summary.warnings.iter().for_each(|warning| print_diagnostic(format_args!("warning: {warning}")));
     let InitSummary { seed, first_port, last_port, block_interval_ms, directories, gateway_url, .. } =
         &summary;

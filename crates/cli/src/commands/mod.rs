@@ -16,6 +16,7 @@ mod internal;
 mod run;
 mod scenario;
 mod simulate;
+mod snapshot;
 mod status;
 mod submit;
 mod tail;
@@ -68,6 +69,8 @@ pub enum Command {
     Audit(audit::Arguments),
     /// Write the verified log, with its proofs, to one file
     Export(export::Arguments),
+    /// Save the running or stopped network to one file, from which --from starts it again
+    Snapshot(snapshot::Arguments),
     /// Check the proof of a record, and of its draw's outcome, offline
     Verify(verify::Arguments),
 
@@ -130,6 +133,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Simulate(arguments) => simulate::run_simulate(&arguments),
         Command::Audit(arguments) => Ok(audit::run_audit(&arguments)),
         Command::Export(arguments) => Ok(export::run_export(&arguments)),
+        Command::Snapshot(arguments) => Ok(snapshot::run_snapshot(&arguments)),
         Command::Verify(arguments) => Ok(verify::run_verify(&arguments)),
 
         Command::Init(arguments) => init::run_init(arguments),

@@ -79,6 +79,7 @@ pub async fn run_with_network(mut arguments: Arguments) -> Result<ExitCode> {
             Ok(network) => network,
             Err(stop) => return Ok(convert_signal(stop.signal.as_raw()).into()),
         };
+    network.get_restore_summary().inspect(|summary| print_diagnostic(summary));
     let descriptor = network.get_descriptor();
     print_diagnostic(format_args!("wildgate: ready with seed {}", descriptor.seed));
     // The URL contains the control token, which must not appear in a CI log.

@@ -8,7 +8,7 @@ use wildgate_control::{LaunchOptions, LaunchedNetwork, NetworkDescriptor, StopSi
 
 use crate::arguments::{DataDirArguments, LaunchArguments};
 use crate::blocking_stream::BlockingStream;
-use crate::output::OutputArguments;
+use crate::output::{OutputArguments, print_diagnostic};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -48,6 +48,7 @@ pub async fn run_up(arguments: Arguments) -> Result<ExitCode> {
     let Ok(mut network) = LaunchedNetwork::start_with_interruption(options, &mut wait_for_stop).await? else {
         anyhow::bail!("interrupted before the network was ready");
     };
+    network.get_restore_summary().inspect(|summary| print_diagnostic(summary));
     let descriptor = network.get_descriptor().clone();
     if detach {
         network.detach_supervisor().await?;

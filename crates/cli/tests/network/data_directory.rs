@@ -99,7 +99,9 @@ fn copy_of_a_running_directory_does_not_control_the_original() {
         expect_failure(copy.run_command(arguments), "it is a copy");
     }
     copy.run_successfully(&["down"]);
-    copy.run_successfully(&["up", "--detach"]);
+    expect_failure(copy.run_command(&["up", "--detach"]), "cannot be proven complete");
+    let (source, copy) = (copy, TestNetwork::with_permit(None));
+    copy.run_successfully(&["up", "--detach", "--from", source.get_data_dir().to_str().unwrap()]);
     assert_eq!(copy.submit_bet("of-the-copy")["first_position"], 1);
     assert_eq!(network.submit_bet("of-the-original")["first_position"], 1);
     assert!(network.get_state().faults.is_empty());
@@ -108,10 +110,12 @@ fn copy_of_a_running_directory_does_not_control_the_original() {
 #[test]
 fn commands_for_a_killed_network_do_not_reach_the_copy_on_its_ports() {
     let network = TestNetwork::start(&UP_SMALL[2..]);
+    network.run_successfully(&["down"]);
+    let copy = copy_network(&network);
+    network.run_successfully(&["up", "--detach"]);
     let descriptor = network.read_descriptor();
     send_signal(descriptor.supervisor_pid.unwrap(), Signal::KILL);
     wait_for_exit(&descriptor.list_pids());
-    let copy = copy_network(&network);
     copy.run_successfully(&["up", "--detach"]);
     let control_url = copy.read_descriptor().control_url;
     // Another test may have taken the port in between, and its network must refuse as well.

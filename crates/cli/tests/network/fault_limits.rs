@@ -90,9 +90,8 @@ fn run_and_audit_fail_if_confirmed_records_are_lost() {
     assert_eq!(output.status.code(), Some(1));
     expect_failure(output, "confirmed records are lost: a gateway verified 1 records");
 
-    // Other records at the same positions do not hide the loss.
-    network.run_successfully(&["up", "--detach"]);
-    assert_eq!(network.submit_bet("other")["first_position"], 0);
+    // No launch gives the positions to other records.
+    expect_failure(network.run_command(&["up", "--detach"]), "1 records were confirmed");
     let output = network.run_command(&["audit"]);
     assert_eq!(output.status.code(), Some(1));
     assert!(String::from_utf8_lossy(&output.stdout).contains("confirmed records are lost"));

@@ -205,6 +205,20 @@ async fn a_connected_network_writes_and_injects_faults() {
 }
 
 #[tokio::test]
+async fn a_network_starts_from_the_snapshot_of_a_running_one() {
+    let (_permit, directory) = (acquire_permit(), tempfile::tempdir().unwrap());
+    let (original, path) = (start_network().await, directory.path().join("seeded.snapshot"));
+    let records = [Record::new("bet", &1).unwrap()];
+    original.get_client().submit_records(&records).await.unwrap();
+    original.save_snapshot(&path).await.unwrap();
+    original.get_client().submit_records(&records).await.unwrap();
+    let executable = Some(get_binary_path().into());
+    let options = LaunchOptions { from_dir: Some(path), executable, ..LaunchOptions::default() };
+    let restored = Network::launch(options).await.unwrap();
+    assert_eq!(restored.get_client().submit_records(&records).await.unwrap().first_position, Position(1));
+}
+
+#[tokio::test]
 async fn no_fault_that_selects_requests_loses_or_repeats_a_draw() {
     let _permit = acquire_permit();
     let network = start_network().await;

@@ -37,7 +37,7 @@ fn a_running_validator_recovers_from_the_removal_of_its_log() {
 }
 
 #[test]
-fn logs_from_different_moments_resume_with_every_record_that_they_can_restore() {
+fn logs_from_different_moments_are_restored_with_every_record_that_they_can_restore() {
     let network = TestNetwork::start_scenario(SCENARIO);
     network.submit_bet("early");
     let cases = [(&["validators/3"][..], 1), (&["validators/2", "validators/3"], 1), (&["gateways/0"], 2)];
@@ -52,7 +52,9 @@ fn logs_from_different_moments_resume_with_every_record_that_they_can_restore() 
         for name in late_directories {
             copy_files(&network.get_data_dir().join(name), &copy.get_data_dir().join(name));
         }
-        copy.run_successfully(&["up", "--detach"]);
+        expect_failure(copy.run_command(&["up", "--detach"]), "cannot be proven complete");
+        let (source, copy) = (copy, TestNetwork::with_permit(None));
+        copy.run_successfully(&["up", "--detach", "--from", source.get_data_dir().to_str().unwrap()]);
         assert_eq!(copy.submit_bet("early")["first_position"], 0);
         assert!(copy.submit_bet("new")["first_position"].as_u64() >= Some(min_record_count));
         copy.wait_until_settled();

@@ -37,7 +37,7 @@ impl Operators {
         let operators = listeners
             .iter()
             .map(|[peer, http]| NodeAddresses { peer: format_address(peer), http: format_address(http) });
-        let addresses = AddressBook { validators: Vec::new(), operators: operators.collect() };
+        let addresses = AddressBook { operators: operators.collect(), ..AddressBook::default() };
         let faults: Vec<_> = (0..3).map(|_| watch::Sender::new(NodeFaults::default())).collect();
         let directories = [(); 3].map(|()| tempfile::tempdir().unwrap());
         for (index, [peer_listener, http_listener]) in listeners.into_iter().enumerate() {

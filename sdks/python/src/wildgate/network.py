@@ -23,7 +23,7 @@ from wildgate.findings import Finding
 class NetworkOptions(TypedDict, total=False):
     """The options of `wildgate up` with the same names. `scenario` is a file or a preset.
 
-    `from_dir` is `--from`: the directory of a stopped network, of which a copy is started.
+    `from_snapshot` and `from_dir` are `--from`: a file from `save_snapshot`, or the directory of a stopped network.
     """
 
     scenario: str | Path | None
@@ -32,6 +32,7 @@ class NetworkOptions(TypedDict, total=False):
     seed: int | None
     beacon_mode: Literal["periodic", "on_demand"] | None
     allow_forced_draws: bool | None
+    from_snapshot: str | Path | None
     from_dir: str | Path | None
 
 
@@ -39,7 +40,7 @@ def format_arguments(options: NetworkOptions) -> Iterator[str]:
     for name, value in options.items():
         if name not in NetworkOptions.__annotations__:
             raise TypeError(f"{name!r} is not a network option; expected one of {list(NetworkOptions.__annotations__)}")
-        flag = "--" + name.removesuffix("_dir").replace("_", "-")
+        flag = "--from" if name.startswith("from_") else "--" + name.replace("_", "-")
         if value is not None and value is not False:
             yield flag if value is True else f"{flag}={value}"
 
@@ -239,6 +240,10 @@ class Network:
 
     def export_log(self, path: str | Path) -> None:
         run_command("export", Path(path).absolute(), "--data-dir", self.data_dir)
+
+    def save_snapshot(self, path: str | Path) -> None:
+        """Writes one file with every record that is confirmed by now, for `start(from_snapshot=path)`."""
+        run_command("snapshot", Path(path).absolute(), "--data-dir", self.data_dir)
 
     def audit_log(self) -> None:
         """Raises `WildgateError`, with the findings, unless the network has kept every promise."""

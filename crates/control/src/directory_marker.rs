@@ -1,0 +1,93 @@
+//! Distinguishes a data directory from its copies, and from a backup that was restored over it.
+//!
+//! Each launch and each stop creates an empty file with a new name, stores what the file system reports about it in
+//! `history.json`, and removes the previous one. A copy or a restore has to create that file again, and no tool can set
+//! its change time, creation time or inode number.
+
+use std::fs::{self, File, Metadata};
+use std::os::unix::fs::MetadataExt;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use wildgate_node::data_dir::{
+    DataDir, PRIVATE_FILE_MODE, ignore_not_found, list_directory, recreate_file, remove_file,
+};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DirectoryMarker {
+    id: u32,
+    inode: u64,
+    /// Seconds and nanoseconds.
+    change_time: (i64, i64),
+    /// FUSE and NFS may report none.
+    creation_time: Option<SystemTime>,
+}
+
+impl DirectoryMarker {
+    fn new(id: u32, metadata: &Metadata) -> Self {
+        let change_time = (metadata.ctime(), metadata.ctime_nsec());
+        Self { id, inode: metadata.ino(), change_time, creation_time: metadata.created().ok() }
+    }
+
+    /// The previous marker stays until `remove_other_markers`, so that `history.json` names an existing one after any crash.
+    pub fn create_marker(data_dir: &DataDir) -> Result<Self> {
+        let id = rand::random();
+        let path = data_dir.get_marker_path(id);
+        let create_file = || {
+            recreate_file(&path, PRIVATE_FILE_MODE)?.sync_all()?;
+            File::open(data_dir.get_path())?.sync_all()?;
+            fs::metadata(&path)
+        };
+        Ok(Self::new(id, &create_file().with_context(|| format!("cannot create {}", path.display()))?))
+    }
+
+    /// Call it once `history.json` has this marker.
+    pub fn remove_other_markers(&self, data_dir: &DataDir) -> Result<()> {
+        let (own_path, paths) = (data_dir.get_marker_path(self.id), list_directory(data_dir.get_path())?);
+        let mut other_paths = paths.iter().filter(|path| data_dir.is_marker_path(path) && **path != own_path);
+        other_paths.try_for_each(|path| remove_file(path))
+    }
+
+    /// Whether `data_dir` has the file that `create_marker` created.
+    pub(crate) fn is_original(&self, data_dir: &DataDir) -> Result<bool> {
+        let path = data_dir.get_marker_path(self.id);
+        let metadata = ignore_not_found(fs::metadata(&path))
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(metadata.is_some_and(|metadata| self.is_same_file(&Self::new(self.id, &metadata))))
+    }
+
+    /// A remount can change the inode number, and `chown` the change time. A new file can get a removed one's inode number.
+    fn is_same_file(&self, other: &Self) -> bool {
+        let creation_times = self.creation_time.zip(other.creation_time);
+        self.change_time == other.change_time
+            || (self.inode == other.inode && creation_times.is_none_or(|(own, other)| own == other))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn remount_and_chown_keep_the_identity_and_a_new_file_does_not() {
+        let create_marker = |inode, change_time_s, creation_time_s: Option<u64>| DirectoryMarker {
+            id: 0,
+            inode,
+            change_time: (change_time_s, 0),
+            creation_time: creation_time_s
+                .map(|seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)),
+        };
+        for (case, other, expected) in [
+            ("remount", create_marker(8, 100, None), true),
+            ("chown", create_marker(7, 200, Some(100)), true),
+            ("chown on FUSE", create_marker(7, 200, None), true),
+            ("copy", create_marker(8, 200, None), false),
+            ("copy with a reused inode number", create_marker(7, 200, Some(200)), false),
+        ] {
+            assert_eq!(create_marker(7, 100, Some(100)).is_same_file(&other), expected, "{case}");
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! All that a restore needs besides the chain.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use wildgate_node::data_dir::{
+    CLOCK_FILE_NAME, DataDir, KeyFile, ignore_not_found, is_present, list_directory, read_versioned_json,
+    replace_contents,
+};
+use wildgate_types::{Behavior, Genesis, Peer};
+
+use crate::descriptor::NetworkDescriptor;
+use crate::history::MachineHistory;
+use crate::network_options::NetworkOptions;
+use crate::plan::{FaultPlan, LastingState};
+use crate::role::Role;
+use crate::scenario::Scenario;
+use crate::settings::Settings;
+
+/// Returns the `NodeFiles` of the machine that is asked.
+pub const NODE_FILES_PATH: &str = "/v1/machine/node-files";
+
+#[derive(Serialize, Deserialize)]
+struct FileContent(#[serde(with = "hex")] Vec<u8>);
+
+/// What one node knows about the order of draws and beacon rounds, which the chain does not have.
+#[derive(Serialize, Deserialize)]
+pub struct NodeFiles {
+    pub node: Peer,
+    /// By file name.
+    files: BTreeMap<String, FileContent>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SnapshotManifest {
+    pub genesis: Genesis,
+    pub scenario: Scenario,
+    /// See `get_share_index`.
+    pub has_duplicate_share: bool,
+    pub keys: Vec<KeyFile>,
+    /// The validators that were ever hostile.
+    pub past_behaviors: BTreeMap<u16, BTreeSet<Behavior>>,
+    pub node_files: Vec<NodeFiles>,
+}
+
+/// All files of the operators on the machine of `settings`, and the clock readings of its gateways.
+pub fn read_node_files(data_dir: &DataDir, settings: &Settings) -> Result<Vec<NodeFiles>> {
+    let read_files = |node: Peer| {
+        let (directory, mut files) = (data_dir.get_node_dir(node), BTreeMap::new());
+        let paths = match node {
+            Peer::Operator(_) => list_directory(&directory)?,
+            _ => vec![directory.join(CLOCK_FILE_NAME)],
+        };
+        for path in paths.iter().filter(|path| !path.is_dir()) {
+            let content = ignore_not_found(fs::read(path))
+                .with_context(|| format!("cannot read {}", path.display()))?;
+            let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+            files.extend(content.map(|content| (name, FileContent(content))));
+        }
+        Ok(NodeFiles { node, files })
+    };
+    let nodes =
+        [Role::Operator, Role::Gateway].into_iter().flat_map(|role| settings.scenario.list_identities(role));
+    nodes.filter(|node| settings.placement.get_machine(*node) == settings.machine).map(read_files).collect()
+}
+
+/// `data_dir`, and the directories that `init` has written into it.
+fn list_machine_dirs(data_dir: &DataDir) -> Result<Vec<DataDir>> {
+    let machines = NetworkDescriptor::read_from(data_dir.get_path()).map_or(Vec::new(), |file| file.machines);
+    let nested_dirs = machines.iter().map(|machine| DataDir::new(&data_dir.get_path().join(&machine.host)));
+    std::iter::once(Ok(data_dir.clone())).chain(nested_dirs).collect()
+}
+
+fn find_existing(paths: impl Iterator<Item = PathBuf>) -> Result<Option<PathBuf>> {
+    for path in paths {
+        if is_present(&path)? {
+            return Ok(Some(path));
+        }
+    }
+    Ok(None)
+}
+
+/// A machine has only its own key files, but can derive the others if `init` had a seed.
+fn find_key(
+    machine_dirs: &[DataDir],
+    settings: &Settings,
+    genesis: &Genesis,
+    owner: Peer,
+) -> Result<KeyFile> {
+    if let Some(path) = find_existing(machine_dirs.iter().map(|data_dir| data_dir.get_key_path(owner)))? {
+        return KeyFile::read_from(&path);
+    }
+    let key = settings.derive_key(settings.scenario.get_seed(), owner);
+    ensure!(
+        genesis.get_transport_key(owner) == Some(key.keys.derive_transport_key()),
+        "{} does not exist; for a network on several machines, set --data-dir to the directory that `wildgate init` wrote",
+        machine_dirs[0].get_key_path(owner).display()
+    );
+    Ok(key)
+}
+
+impl SnapshotManifest {
+    /// On several machines, the result has only the `past_behaviors` and the `node_files` of `data_dir` itself.
+    pub fn read_directory(data_dir: &DataDir) -> Result<Self> {
+        let (genesis, machine_dirs) = (data_dir.read_genesis()?, list_machine_dirs(data_dir)?);
+        let settings_path = find_existing(machine_dirs.iter().map(DataDir::get_settings_path))?;
+        let settings: Settings = read_versioned_json(&settings_path.unwrap_or(data_dir.get_settings_path()))?;
+        let keys =
+            settings.list_key_owners().map(|owner| find_key(&machine_dirs, &settings, &genesis, owner));
+        let keys = keys.collect::<Result<_>>()?;
+        let (mut past_behaviors, mut node_files) = (BTreeMap::new(), Vec::new());
+        // The directory that `init` writes for clients has neither.
+        if is_present(&data_dir.get_history_path())? {
+            let lasting = MachineHistory::read_from(data_dir)?.lasting;
+            past_behaviors.extend(lasting.list_hostile().into_iter().map(|index| (index, BTreeSet::new())));
+            past_behaviors.extend(lasting.past_behaviors);
+            node_files = read_node_files(data_dir, &settings)?;
+        }
+        let Settings { mut scenario, has_duplicate_share, .. } = settings;
+        // Release 0.1.0 had another default.
+        if scenario.get_parameters(0).epoch_length != genesis.parameters.epoch_length {
+            scenario.epoch_length = Some(genesis.parameters.epoch_length);
+        }
+        Ok(Self { genesis, scenario, has_duplicate_share, keys, past_behaviors, node_files })
+    }
+
+    /// The scenario of a network that is restored from `source` with `options`.
+    pub(crate) fn select_scenario(&self, options: &NetworkOptions, source: &Path) -> Result<Scenario> {
+        let scenario = options.derive_scenario(&self.scenario, source)?;
+        // The stored faults are accepted as in a resume, because an earlier release may have had other limits.
+        if scenario.list_faults() != self.scenario.list_faults() {
+            FaultPlan::new(&scenario, self.create_lasting_state()).check_launch()?;
+        }
+        Ok(scenario)
+    }
+
+    pub(super) fn create_lasting_state(&self) -> LastingState {
+        let mut lasting = LastingState::default();
+        lasting.past_behaviors.clone_from(&self.past_behaviors);
+        lasting.forget_schedule();
+        lasting
+    }
+
+    pub(crate) fn write_node_files(&self, get_node_dir: &dyn Fn(Peer) -> PathBuf) -> Result<()> {
+        let owners = BTreeSet::from_iter(self.scenario.list_processes());
+        for NodeFiles { node, files } in self.node_files.iter().filter(|files| owners.contains(&files.node)) {
+            for (name, FileContent(content)) in files {
+                ensure!(
+                    Path::new(name).file_name() == Some(name.as_ref()),
+                    "the snapshot has the invalid file name {name:?} for {node}"
+                );
+                replace_contents(&get_node_dir(*node).join(name), true, |file| file.write_all(content))?;
+            }
+        }
+        Ok(())
+    }
+}

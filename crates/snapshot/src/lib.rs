@@ -1,0 +1,24 @@
+//! Moves a chain between a snapshot file and the logs of nodes.
+//!
+//! The invariant: a launch drops no block, and starts no copy that it cannot prove complete. So a launch only checks
+//! the logs that it finds (`stored_logs`). Every other start is a restore into a new directory, from a file
+//! (`file_chain`) or from another directory's logs (`directory_chain`), after which all validators have one state.
+
+mod chain;
+mod directory_chain;
+mod file_chain;
+mod log_writer;
+mod node_log;
+mod restore;
+mod stored_logs;
+
+pub use chain::FullBlock;
+pub use file_chain::write_snapshot;
+pub use restore::{init_from_snapshot, restore_network};
+pub use stored_logs::{check_copy, check_resume, find_missing_confirmation};
+
+/// Runs `operation` on threads that end with it. Those of the global pool would stay in a supervisor.
+fn run_in_thread_pool<T: Send>(operation: impl FnOnce() -> anyhow::Result<T> + Send) -> anyhow::Result<T> {
+    const THREAD_COUNT: usize = 4;
+    rayon::ThreadPoolBuilder::new().num_threads(THREAD_COUNT).build()?.install(operation)
+}

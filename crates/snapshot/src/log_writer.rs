@@ -1,0 +1,130 @@
+//! Writes a chain to new logs: each validator's shards, and the payloads for the gateways.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use rayon::prelude::*;
+use wildgate_payload::{encode_shards, verify_payload};
+use wildgate_storage::Log;
+use wildgate_types::{
+    Block, BlockData, Committee, Digest, Height, LogRecord, Peer, Recovery, ShardSet, StoredPayload,
+    VotingState,
+};
+
+use crate::chain::{Chain, FullBlock};
+
+/// A window ends with the block that reaches either limit. They bound the memory of the restore and of each replay.
+const MAX_WINDOW_BLOCK_COUNT: usize = 128;
+const MAX_WINDOW_PAYLOAD_BYTES: usize = 8 << 20;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum VotingStates {
+    Included,
+    /// A machine's directory also serves to replace that machine, whose validators must then know that they have lost
+    /// votes. At a first start they derive the state from the log.
+    Omitted,
+}
+
+struct EncodedBlock {
+    block: Block,
+    hash: Digest,
+    shard_sets: Vec<ShardSet>,
+    payloads: Vec<StoredPayload>,
+}
+
+impl EncodedBlock {
+    fn new(committee: &Committee, FullBlock { block, payloads }: FullBlock) -> Result<Self> {
+        let shard_sets: Vec<_> = payloads.iter().map(|payload| encode_shards(committee, payload)).collect();
+        for ((header, shards), payload) in block.list_headers().zip(&shard_sets).zip(&payloads) {
+            ensure!(
+                shards.get_root() == header.shards_root && payload.len() == header.payload_size as usize,
+                "a payload at height {} does not match its header",
+                block.get_height()
+            );
+        }
+        let batches = block.list_headers().zip(payloads);
+        let payloads =
+            batches.map(|(header, payload)| verify_payload(committee, header, payload).1).collect();
+        Ok(Self { hash: block.compute_hash(), block, shard_sets, payloads })
+    }
+
+    /// `None` if the block has no batches. A gateway stores only committed payloads.
+    fn build_data(&self, owner: Peer, committed_height: Height) -> Option<LogRecord> {
+        let height = self.block.get_height();
+        let data = match owner {
+            _ if self.payloads.is_empty() => return None,
+            Peer::Validator(index) => {
+                BlockData::Shards(self.shard_sets.iter().map(|set| set.build_shard(index)).collect())
+            }
+            _ if height > committed_height => return None,
+            _ => BlockData::Payloads(self.payloads.clone()),
+        };
+        Some(LogRecord::Data { height, block: self.hash, data })
+    }
+}
+
+/// Reads the blocks that follow `parent`, which is a height and its hash.
+fn read_window(
+    committee: &Committee,
+    chain: &mut Chain,
+    parent: (Height, Digest),
+) -> Result<Vec<EncodedBlock>> {
+    let ((mut height, mut hash), mut blocks, mut byte_count) = (parent, Vec::new(), 0);
+    while height < chain.highest_certificate.vote.height
+        && blocks.len() < MAX_WINDOW_BLOCK_COUNT
+        && byte_count < MAX_WINDOW_PAYLOAD_BYTES
+    {
+        height = height.get_next();
+        let full_block = chain.read_verified_block(committee, height, hash)?;
+        hash = full_block.block.compute_hash();
+        byte_count += full_block.block.sum_payload_bytes();
+        blocks.push(full_block);
+    }
+    blocks.into_par_iter().map(|block| EncodedBlock::new(committee, block)).collect()
+}
+
+/// Durably creates the log of each of `nodes` in its directory. Returns the number of records.
+pub(crate) fn write_logs(
+    committee: &Committee,
+    mut chain: Chain,
+    nodes: &[(Peer, PathBuf)],
+    voting_states: VotingStates,
+) -> Result<u64> {
+    let (network_id, committed_height) = (committee.get_network_id(), chain.get_committed_height());
+    let create_log = |(owner, directory): &(Peer, PathBuf)| Ok((*owner, Log::open(directory, network_id)?));
+    let mut logs: Vec<_> = nodes.par_iter().map(create_log).collect::<Result<_>>()?;
+    let (mut parent, mut record_count) = ((Height(0), network_id), 0);
+    while let window = read_window(committee, &mut chain, parent)?
+        && let Some(last) = window.last()
+    {
+        (parent, record_count) = ((last.block.get_height(), last.hash), last.block.get_end_position().0);
+        // Its signature may be forged, but the verified certificate replaces it at the end.
+        let commit = window.iter().map(|encoded| &encoded.block.parent_certificate).rfind(|certificate| {
+            certificate.vote.get_committed_height().is_some_and(|height| height < committed_height)
+        });
+        logs.par_iter_mut().try_for_each(|(owner, log)| {
+            let blocks = window.iter().map(|encoded| LogRecord::Block(encoded.block.clone()));
+            let data = window.iter().filter_map(|encoded| encoded.build_data(*owner, committed_height));
+            log.append(&Vec::from_iter(blocks.chain(data).chain(commit.cloned().map(LogRecord::Commit))))
+        })?;
+    }
+    let Chain { highest_certificate, commit_certificate, .. } = chain;
+    let last_voted = highest_certificate.vote.rank;
+    let state = VotingState {
+        last_voted,
+        highest_certificate,
+        timeout_certificate: None,
+        recovery: Recovery::Intact,
+    };
+    logs.par_iter_mut().try_for_each(|(owner, log)| {
+        let has_state = voting_states == VotingStates::Included && matches!(owner, Peer::Validator(_));
+        let commit = commit_certificate.clone().map(LogRecord::Commit);
+        // A frame after an fsync lets a replay distinguish damage to the earlier ones from a torn write.
+        log.fsync_file()?;
+        log.append(&Vec::from_iter(
+            commit.into_iter().chain(has_state.then(|| LogRecord::VotingState(state.clone()))),
+        ))?;
+        log.fsync_file()
+    })?;
+    Ok(record_count)
+}

@@ -1,0 +1,58 @@
+//! `--from`, for one machine and for several.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use wildgate_control::snapshot::{
+    ChainLocation, RestoreSource, RestoreSummary, SnapshotFile, create_restored_network,
+};
+use wildgate_control::{DataDir, InitOptions, InitSummary, Role, Scenario, init_restored_network};
+use wildgate_types::{Committee, Peer};
+
+use crate::file_chain::read_file_chain;
+use crate::log_writer::{VotingStates, write_logs};
+use crate::run_in_thread_pool;
+use crate::stored_logs::StoredLogs;
+
+/// Further gateways fetch only the payloads that they need.
+const COPYING_GATEWAY_COUNT: usize = 2;
+
+fn list_log_dirs(scenario: &Scenario, get_node_dir: &dyn Fn(Peer) -> PathBuf) -> Vec<(Peer, PathBuf)> {
+    let gateways = scenario.list_identities(Role::Gateway).take(COPYING_GATEWAY_COUNT);
+    scenario.list_identities(Role::Validator).chain(gateways).map(|node| (node, get_node_dir(node))).collect()
+}
+
+/// Creates a network in `target` from the snapshot file or the directory `source`. Requires the lock of `target`.
+pub fn restore_network(source: &Path, target: &DataDir, scenario: &Scenario) -> Result<RestoreSummary> {
+    let RestoreSource { manifest, chain: location } = RestoreSource::open_source(source)?;
+    let nodes = list_log_dirs(scenario, &|node| target.get_node_dir(node));
+    let restore_logs = || {
+        let (committee, stored_logs) = (Committee::new(manifest.genesis.clone())?, &mut None);
+        let (chain, incompleteness_cause, _lock) = match location {
+            ChainLocation::File(input) => (read_file_chain(&committee, input)?, None, None),
+            ChainLocation::Directory { data_dir, lock } => {
+                let stored_logs = stored_logs.insert(StoredLogs::open_logs(&data_dir, &manifest.scenario)?);
+                let (chain, cause) = stored_logs.select_chain(&data_dir)?;
+                (chain, cause, lock)
+            }
+        };
+        let record_count = write_logs(&committee, chain, &nodes, VotingStates::Included)?;
+        Ok(RestoreSummary { source: source.to_owned(), record_count, incompleteness_cause })
+    };
+    create_restored_network(target, &manifest, scenario, || {
+        run_in_thread_pool(restore_logs).with_context(|| format!("cannot restore {}", source.display()))
+    })
+}
+
+/// As `init_network`, with the chain and the keys of the snapshot file `source`.
+pub fn init_from_snapshot(source: &Path, path: &Path, options: &InitOptions) -> Result<InitSummary> {
+    let SnapshotFile { manifest, chain } = SnapshotFile::open_file(source)?;
+    let committee = Committee::new(manifest.genesis.clone())?;
+    init_restored_network(path, options, &manifest, source, |get_node_dir| {
+        let nodes = list_log_dirs(&manifest.scenario, get_node_dir);
+        read_file_chain(&committee, chain)
+            .and_then(|chain| write_logs(&committee, chain, &nodes, VotingStates::Omitted))
+            .with_context(|| format!("cannot restore {}", source.display()))?;
+        Ok(())
+    })
+}

@@ -1,0 +1,93 @@
+//! What a launch checks of the directory that it finds, and what a launch and a stop store for the next one.
+
+use anyhow::Result;
+use wildgate_control::NetworkDescriptor;
+use wildgate_control::addresses::derive_instance_id;
+use wildgate_control::directory_marker::DirectoryMarker;
+use wildgate_control::history::MachineHistory;
+use wildgate_control::settings::Settings;
+use wildgate_node::data_dir::DataDir;
+use wildgate_node::role::Role;
+use wildgate_snapshot::{check_copy, check_resume};
+use wildgate_storage::LOG_FILE_NAME;
+use wildgate_types::Peer;
+
+use crate::limits::check_stored_validators;
+use crate::{State, Supervisor};
+
+/// Fails, and changes nothing, unless the directory can be resumed with every confirmed record.
+pub(crate) fn check_directory(
+    data_dir: &DataDir,
+    settings: &Settings,
+    history: &MachineHistory,
+) -> Result<()> {
+    if history.started_nodes.is_empty() {
+        return Ok(());
+    }
+    let is_whole_network = settings.placement.hosts.len() == 1;
+    check_copy(data_dir, history, is_whole_network)?;
+    check_stored_validators(data_dir, settings, history)?;
+    if is_whole_network { check_resume(data_dir, &settings.scenario, history) } else { Ok(()) }
+}
+
+/// The stored id, unless `data_dir` is a copy or a restored backup. `launch_dir` is the path that the user gave.
+pub(crate) fn select_instance_id(
+    data_dir: &DataDir,
+    launch_dir: &DataDir,
+    settings: &Settings,
+    history: &MachineHistory,
+) -> Result<String> {
+    let (network_id, inode) = (data_dir.read_genesis()?.compute_network_id(), data_dir.read_inode()?);
+    // Hard links and file system snapshots keep the marker. A rename changes only the path, and a remount only the numbers.
+    let is_elsewhere = match NetworkDescriptor::read_from(data_dir.get_path()) {
+        Ok(previous) if previous.data_dir.as_deref() != Some(launch_dir.get_path()) => {
+            previous.is_from_other_device(data_dir)? || previous.directory_inode != Some(inode.to_string())
+        }
+        _ => false,
+    };
+    if is_elsewhere || history.is_copy(data_dir)? {
+        return Ok(derive_instance_id(network_id, inode, rand::random()));
+    }
+    Ok(settings
+        .instance_id
+        .clone()
+        .unwrap_or_else(|| derive_instance_id(network_id, inode, settings.copy_id)))
+}
+
+/// Makes `data_dir` the original, which lacks a clean stop. Call it before any node starts.
+pub(crate) fn record_launch(
+    data_dir: &DataDir,
+    settings: &Settings,
+    history: &mut MachineHistory,
+) -> Result<()> {
+    let Settings { scenario, placement, machine, .. } = settings;
+    let validator_count = placement.count_validators(*machine, scenario.get_node_count(Role::Validator));
+    history.awaits_confirmations |= placement.hosts.len() > 1
+        && validator_count > scenario.get_fault_limit().into()
+        && history.is_copy(data_dir)?;
+    let marker = DirectoryMarker::create_marker(data_dir)?;
+    (history.marker, history.lacks_clean_stop) = (Some(marker.clone()), true);
+    history.empty_nodes.clear();
+    history.write_to(data_dir)?;
+    marker.remove_other_markers(data_dir)
+}
+
+impl Supervisor {
+    /// Stores the history after all nodes have exited. `is_clean` is false if the launch was not completed.
+    pub(crate) fn record_stop(&self, state: &mut State, is_clean: bool) -> Result<()> {
+        let data_dir = &self.environment.data_dir;
+        let lacks_log = |node: &Peer| {
+            let log_path = data_dir.get_node_dir(*node).join(LOG_FILE_NAME);
+            !matches!(node, Peer::Operator(_)) && matches!(log_path.try_exists(), Ok(false))
+        };
+        let mut history = state.collect_history();
+        history.lacks_clean_stop &= !is_clean;
+        history.empty_nodes = state.nodes.keys().copied().filter(lacks_log).collect();
+        self.environment.lock.check_held()?;
+        // Then a backup from before the stop, which is restored over the directory, has to create its marker again.
+        let marker = DirectoryMarker::create_marker(data_dir)?;
+        history.marker = Some(marker.clone());
+        self.store_history(state, history)?;
+        marker.remove_other_markers(data_dir)
+    }
+}
