@@ -202,6 +202,11 @@ fn every_field_survives_parsing() {
         {"type": "refuse_read", "gateways": "all", "retry_after": "0s"},
         {"type": "shorten_page", "gateways": "all", "limit": 3},
         {"type": "split_event", "gateways": "all", "key": "a"},
+        {"type": "drop_request", "gateways": "all", "client": "dealer-*", "skip": 2},
+        {"type": "save_late", "gateways": "all", "delay": "3s"},
+        {"type": "delay_receipt", "gateways": "all", "delay": "50ms"},
+        {"type": "truncate_response", "gateways": "all", "mode": "stream", "after_events": 2},
+        {"type": "stall_stream", "gateways": "all", "delay": "1s", "after_events": 1},
     ]);
     let parsed: Vec<Fault> = serde_json::from_value(faults.clone()).unwrap();
     assert_eq!(serde_json::json!(parsed), faults);
