@@ -1,7 +1,5 @@
 //! Random combinations of the directed faults, for the defects that need two faults at once.
 
-use std::time::Duration;
-
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -11,10 +9,7 @@ use wildgate_control::Scenario;
 use crate::ExploreOptions;
 use crate::directed::{list_aimed_faults, list_broad_faults, list_long_actions};
 use crate::profile::Profile;
-use crate::schedule::{Schedule, create_fault, get_delay};
-
-/// The time that an app is assumed to take for its reaction to a short fault.
-const TYPICAL_BACKOFF: Duration = Duration::from_millis(100);
+use crate::schedule::{Schedule, TYPICAL_BACKOFF, create_fault, get_delay};
 
 /// Each schedule has its own network seed, and a random subset of the faults that fits in the delay budget.
 pub fn generate_schedule(

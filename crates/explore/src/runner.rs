@@ -32,8 +32,8 @@ pub type CommandFactory = fn() -> Command;
 
 pub const OUTPUT_FILE_NAME: &str = "output.log";
 const JUNIT_PLACEHOLDER: &str = "{junit}";
-/// The permits of an ordinary run. One that mostly waits for its faults takes one.
-const RUN_WEIGHT: u32 = 3;
+/// The permits of a run without faults. One that waits for its faults has the same CPU time in a longer time, and takes fewer.
+const RUN_WEIGHT: u32 = 4;
 const TARGET_CPU_UTILIZATION: f64 = 0.75;
 const MAX_JOBS_PER_CORE: usize = 2;
 const MAX_DEFAULT_JOB_COUNT: usize = 16;
@@ -258,9 +258,12 @@ impl Runner {
         if is_alone {
             return self.permit_count;
         }
-        let is_light =
-            schedule.has_long_delay() && schedule.estimate_wait(&self.profile) >= 2 * self.baseline_duration;
-        if self.has_light_runs && is_light { 1 } else { RUN_WEIGHT }
+        if !self.has_light_runs {
+            return RUN_WEIGHT;
+        }
+        let expected_duration = self.baseline_duration + schedule.estimate_typical_added_time(&self.profile);
+        let weight = f64::from(RUN_WEIGHT) * self.baseline_duration.div_duration_f64(expected_duration);
+        (weight.round() as u32).max(1)
     }
 
     fn get_timeout(&self, schedule: &Schedule) -> Duration {

@@ -10,6 +10,7 @@ use crate::profile::Profile;
 
 /// What an app may take to react to one failed request.
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
+pub const TYPICAL_BACKOFF: Duration = Duration::from_millis(100);
 /// From this delay on, a correct app can exceed the timeout of its test.
 const MIN_LONG_DELAY: Duration = Duration::from_millis(500);
 
@@ -79,9 +80,9 @@ impl Schedule {
         self.faults.iter().map(estimate).sum()
     }
 
-    /// The time for which the faults themselves may keep the app waiting.
-    pub fn estimate_wait(&self, profile: &Profile) -> Duration {
-        self.estimate_added_time(profile, Duration::ZERO)
+    /// Half of the bound, since some of the waits overlap.
+    pub fn estimate_typical_added_time(&self, profile: &Profile) -> Duration {
+        self.estimate_added_time(profile, TYPICAL_BACKOFF) / 2
     }
 
     pub fn estimate_max_added_time(&self, profile: &Profile) -> Duration {
