@@ -344,32 +344,34 @@ def test_typescript_sdk_changes_large_number(network):
     assert network.get_json("/v1/records")["records"][0]["data"] == [2**60, -(2**69), 1e21]
 
 
-def test_sdk_findings_hide_unchecked_requests(network):
-    network.inject_fault("lose_response", count=1, mode="504")
-    require_setup([network.write_records().status for _ in range(2)] == [504, 200], "the write was not duplicated")
-    send_signal([network.get_pid()], signal.SIGSTOP)
+def test_sdk_findings_hide_unchecked_requests(start_cluster):
+    """The gateway's supervisor is paused, so the coordinator lacks the last write."""
+    cluster = start_cluster(4, validator_count=4)
+    cluster.retry_write([{"kind": "note", "data": {}}]).require_body()
+    directory = cluster.machines[1].directory
+    supervisor_pid = json.loads((cluster.machines[0].directory / "network.json").read_text())["supervisor_pid"]
+    send_signal([supervisor_pid], signal.SIGSTOP)
     try:
+        cluster.save_records()
         source = "return sdk.Network.attach(argv[0]).listFindings().catch((error) => error.message);"
-        results = [run_typescript(source, network.directory)]
+        results = [run_typescript(source, directory)]
         try:
-            results.append(wildgate.Network.attach(network.directory).list_findings())
+            results.append(wildgate.Network.attach(directory).list_findings())
         except wildgate.WildgateError as error:
             results.append(error)
     finally:
-        os.kill(network.get_pid(), signal.SIGCONT)
-    assert all(re.search("duplicate_write|inconclusive", str(result)) for result in results), results
+        os.kill(supervisor_pid, signal.SIGCONT)
+    assert all("inconclusive" in str(result) for result in results), results
 
 
 def test_list_findings_fails_for_unrelated_key(network):
+    network.inject_fault("beacon_stall")
     network.restart_gateway()
     network.wait_for_gateway()
     network.save_draw("spin")
     network.save_records(key="bet")
-    findings = network.call_control("/v1/findings").require_body()
-    require_setup(findings["unchecked_request_count"], f"the bet after the restart was checked: {findings}")
-    with pytest.raises(wildgate.WildgateError, match="inconclusive"):
-        wildgate.Network.attach(network.directory).list_findings("table")
-    assert wildgate.Network.attach(network.directory).list_findings("other") == []
+    assert network.list_verdicts() == {"suspected bet_after_draw": 1}
+    assert [wildgate.Network.attach(network.directory).list_findings(key) for key in ("table", "other")] == [[], []]
     assert run_typescript('return sdk.Network.attach(argv[0]).listFindings({ key: "other" });', network.directory) == []
 
 

@@ -1,11 +1,15 @@
-"""Findings on machines whose clocks differ, or that restart."""
+"""Findings on machines whose clocks differ, or that pause or restart."""
 
+import json
+import signal
 import time
 
 import pytest
 
 from harness.clocks import build_clock_environment, set_clock_offset
 from harness.conditions import require_setup, wait_until
+from harness.processes import send_signal
+from harness.records import BET, MAX_ARRIVAL_ERROR_S
 
 
 @pytest.fixture
@@ -60,6 +64,7 @@ def test_gateway_machine_restart_hides_redraw(start_cluster, is_adopted):
     cluster = start_cluster(4, 'beacon_period = "1s"', validator_count=4)
     cluster.inject_fault("beacon_stall")
     position, draw_ids = cluster.save_draw("first"), map(str, range(1000))
+    cluster.wait_for_events("commit")
     if is_adopted:
         cluster.adopt_gateway(cluster.machines[2])
     else:
@@ -67,9 +72,13 @@ def test_gateway_machine_restart_hides_redraw(start_cluster, is_adopted):
 
     def detect_redraw():
         cluster.save_draw(next(draw_ids))
-        return any(finding["positions"][0] == position for finding in get_findings(cluster)["findings"])
+        findings = cluster.call_control("/v1/findings?final=true").require_body()
+        return any(
+            finding["positions"][0] == position for finding in findings["findings"] + findings["suspected_findings"]
+        )
 
     assert wait_until(detect_redraw, 30), f"no finding names the draw at {position=}"
+    assert "unchecked" in cluster.list_verdicts(), "the gateway's last requests may be lost"
 
 
 def test_coordinator_loss_drops_findings(start_cluster):
@@ -81,3 +90,56 @@ def test_coordinator_loss_drops_findings(start_cluster):
     require_setup(wait_until(lambda: get_findings(cluster)["findings"], 30), "no finding was listed")
     restart_machine(cluster, 1)
     assert cluster.run_command("findings").returncode == 3
+
+
+def test_new_coordinator_derives_the_findings_of_the_other_machines_again(start_cluster):
+    cluster = start_cluster(4, validator_count=4)
+    cluster.get_json("/v1/records", role="validators", index=3)
+    require_setup(cluster.list_verdicts() == {"unverified_read": 1}, "no finding was listed")
+    restart_machine(cluster, 1)
+    assert cluster.list_verdicts() == {"unverified_read": 1}
+
+
+def test_late_bet_is_proven_on_the_gateway_of_another_machine(start_cluster):
+    cluster = start_cluster(4, "gateways = 3", validator_count=4)
+    for index in range(3):
+        cluster.retry_write(index=index).require_body()
+    cluster.inject_fault("beacon_stall")
+    cluster.save_draw("spin")
+    # It exceeds the error of the clocks' offset, which is half a round trip on loaded cores.
+    time.sleep(5 * MAX_ARRIVAL_ERROR_S)
+    cluster.save_records(index=2)
+    assert cluster.list_verdicts() == {"bet_after_draw": 1}
+
+
+@pytest.mark.parametrize("is_read_back", [False, True])
+def test_no_response_waits_for_a_paused_machine(start_cluster, is_read_back):
+    """The answer to a retry or a lookup ends a finding, but no other machine must know that first."""
+    cluster = start_cluster(4, validator_count=4)
+    cluster.retry_write([BET | {"key": "other"}]).require_body()
+    cluster.lose_receipt(idempotency_key="bet")
+    require_setup(wait_until(lambda: "abandoned_write" in cluster.list_verdicts(), 30), "no finding was listed")
+    cluster.machines[3].signal_processes(signal.SIGSTOP)
+    try:
+        cluster.get_json("/v1/records?key=table") if is_read_back else cluster.save_records(key="bet")
+        request, response = (cluster.list_events(event)[-1] for event in ("request", "response"))
+        assert response["time_us"] - request["time_us"] < 900_000
+        assert "abandoned_write" not in cluster.list_verdicts()
+    finally:
+        cluster.machines[3].signal_processes(signal.SIGCONT)
+
+
+def test_entries_of_a_silent_machine_count_once_it_answers(start_cluster):
+    cluster = start_cluster(4, validator_count=4)
+    cluster.retry_write([BET | {"key": "other"}]).require_body()
+    cluster.lose_receipt(idempotency_key="bet")
+    require_setup(wait_until(lambda: "abandoned_write" in cluster.list_verdicts(), 30), "no finding was listed")
+    supervisor_pid = json.loads((cluster.machines[0].directory / "network.json").read_text())["supervisor_pid"]
+    cluster.descriptor["control_url"] = cluster.descriptor["machines"][1]["control_url"]
+    send_signal([supervisor_pid], signal.SIGSTOP)
+    try:
+        cluster.save_records(key="bet")
+        assert cluster.list_verdicts() == {"suspected abandoned_write": 1, "unchecked": 1}
+    finally:
+        send_signal([supervisor_pid], signal.SIGCONT)
+    assert wait_until(lambda: not cluster.list_verdicts(), 30), cluster.list_verdicts()

@@ -88,7 +88,12 @@ def read_json(connection):
 
 
 def has_finding(network, name="duplicate_write"):
-    return name in str(network.call_control("/v1/findings"))
+    return name in network.list_verdicts()
+
+
+def wait_for_suspicion(network, name):
+    """Returns whether `name` is suspected, and nothing is proven or unchecked."""
+    return wait_until(lambda: network.list_verdicts() == {f"suspected {name}": 1}, 30)
 
 
 @contextlib.contextmanager
@@ -142,7 +147,7 @@ def test_half_closed_write_gets_no_receipt(network):
 
 @pytest.mark.parametrize("headers", HEADER_VARIANTS)
 def test_late_half_close_gets_no_receipt(located_network, headers):
-    """The receipt also counts as delivered, so an equal write is no duplicate."""
+    """The receipt may have been delivered, so an equal write is no proven duplicate."""
     located_network.inject_fault("pause", validators="all")
     connection = send_write(located_network, headers=headers)
     time.sleep(0.5)
@@ -150,7 +155,7 @@ def test_late_half_close_gets_no_receipt(located_network, headers):
     located_network.heal_faults()
     assert read_json(connection)["first_position"] == 0
     assert read_json(send_write(located_network))["first_position"] == 1
-    assert not wait_until(lambda: has_finding(located_network), 3)
+    assert wait_for_suspicion(located_network, "duplicate_write")
 
 
 @pytest.mark.parametrize("headers", HEADER_VARIANTS)
@@ -243,22 +248,17 @@ def test_disconnect_counts_as_a_lost_receipt(stack, located_network, headers, is
     assert wait_until(lambda: has_finding(located_network), 30)
 
 
-def count_unchecked_requests(network):
-    findings = network.call_control("/v1/findings").require_body()
-    assert findings["finding_counts"] == {}
-    return findings["unchecked_request_count"]
-
-
 @pytest.mark.parametrize("headers", HEADER_VARIANTS)
 def test_proxy_that_discards_the_receipt_hides_duplicate_write(located_network, headers):
     """Like Node's `client.pipe(upstream).pipe(client)`, it half-closes at its client's timeout, and never resets."""
     located_network.inject_fault("pause", validators="all")
     with send_write(located_network, headers=headers) as connection:
+        located_network.wait_for_events("request")
         time.sleep(1)
         connection.shutdown(socket.SHUT_WR)
-        time.sleep(1)
+        located_network.wait_for_events("response", delivery="unknown")
         repeat_write_after_outage(located_network)
-        assert wait_until(lambda: count_unchecked_requests(located_network), 30), "the duplicate passed as checked"
+        assert wait_for_suspicion(located_network, "duplicate_write")
 
 
 @pytest.mark.parametrize("target", [None, "/v1/records?key=table", "/v1/proofs/0"], ids=["retry", "page", "proof"])
@@ -272,10 +272,9 @@ def test_proxy_that_discards_the_response_hides_abandoned_write(located_network,
         time.sleep(1)
         connection.shutdown(socket.SHUT_WR)
     read_json(connection)
-    assert wait_until(lambda: located_network.call_control("/v1/findings").body["unchecked_request_count"], 30)
-    assert count_unchecked_requests(located_network) == 1
+    assert wait_for_suspicion(located_network, "abandoned_write")
     located_network.save_records(key="bet")
-    assert wait_until(lambda: not count_unchecked_requests(located_network), 30)
+    assert wait_until(lambda: not located_network.list_verdicts(), 30)
 
 
 @pytest.mark.parametrize("is_reset", [False, True])
@@ -294,13 +293,12 @@ def test_proxy_hides_redraw(stack, network, is_reset):
     if is_reset:
         assert wait_until(lambda: has_finding(network, "redraw"), 30)
     else:
-        assert wait_until(lambda: count_unchecked_requests(network), 30), "the second draw passed as checked"
+        assert wait_for_suspicion(network, "redraw")
 
 
 def is_reported(network, name):
-    """The finding `name` is certain only if the gateway has probed the proxy, and that has reset in time."""
-    findings = network.call_control("/v1/findings").require_body()
-    return name in findings["finding_counts"] or findings["unchecked_request_count"]
+    """The finding `name` is proven only if the gateway has probed the proxy, and that has reset in time."""
+    return network.list_verdicts().keys() & {name, f"suspected {name}"}
 
 
 def test_short_timeout_behind_proxy_hides_duplicate_write(stack, network):
@@ -309,7 +307,7 @@ def test_short_timeout_behind_proxy_hides_duplicate_write(stack, network):
         time.sleep(0.1)
     time.sleep(1)
     repeat_write_after_outage(network)
-    assert wait_until(lambda: is_reported(network, "duplicate_write"), 30), "the duplicate passed as checked"
+    assert wait_until(lambda: is_reported(network, "duplicate_write"), 30), "the duplicate passed in silence"
 
 
 def test_expect_continue_hides_disconnect(stack, located_network):
@@ -333,13 +331,7 @@ def test_stale_retry_hides_abandoned_write(located_network, headers, record):
     located_network.lose_receipt(idempotency_key="bet")
     with pause_gateway(located_network), send_write(located_network, record, f"Idempotency-Key: bet\r\n{headers}"):
         time.sleep(1)
-    time.sleep(3)
     assert wait_until(lambda: has_finding(located_network, "abandoned_write"), 40)
-
-
-def assert_run_passes(run):
-    report = run.finish_run()
-    assert (report["finding_counts"], report["unchecked_request_count"]) == ({}, 0)
 
 
 def test_app_that_half_closes_with_each_request_passes(run):
@@ -351,7 +343,7 @@ def test_app_that_half_closes_with_each_request_passes(run):
     read_json(connection)
     run.inject_fault("hold_write", delay="2s")
     read_json(send_half_closed_write(run, build_bet("held"), "held"))
-    assert_run_passes(run)
+    run.assert_no_finding("abandoned_write")
 
 
 @pytest.mark.parametrize("pause_s", [0.1, 2])
@@ -374,7 +366,7 @@ def test_large_write_timeout_behind_proxy_hides_duplicate_write(stack, located_n
     require_setup(wait_until(lambda: network.get_status()["record_count"] == 2, 30), "the write was not saved")
     time.sleep(2)
     read_json(send_write(network, record))
-    assert wait_until(lambda: is_reported(network, "duplicate_write"), 30), "the duplicate passed as checked"
+    assert wait_until(lambda: is_reported(network, "duplicate_write"), 30), "the duplicate passed in silence"
 
 
 def test_app_that_half_closes_with_a_large_write_passes(run):
@@ -382,7 +374,7 @@ def test_app_that_half_closes_with_a_large_write_passes(run):
         connection = executor.submit(send_half_closed_write, run, build_bet("x" * 300_000), "bet")
         time.sleep(2)
     read_json(connection.result())
-    assert_run_passes(run)
+    run.assert_no_finding("abandoned_write")
 
 
 @pytest.mark.parametrize("close_delay_s", [0, 0.1])
@@ -400,7 +392,6 @@ def test_closed_stream_hides_abandoned_write(stack, network, is_proxied, close_d
         connection.shutdown(socket.SHUT_WR)
     time.sleep(1)
     network.lose_receipt()
-    time.sleep(5)
     assert wait_until(lambda: is_reported(network, "abandoned_write"), 30), "the lost write passed as read"
 
 
@@ -425,7 +416,6 @@ def test_cancelled_stream_hides_abandoned_write(stack, network):
     with pause_gateway(network):
         send_with_half_close(url, encode_read("/v1/records/stream?from=0")).close()
         time.sleep(1)
-    time.sleep(5)
     assert wait_until(lambda: is_reported(network, "abandoned_write"), 30), "the lost write passed as read"
 
 
@@ -436,7 +426,7 @@ def test_app_that_half_closes_with_its_stream_request_passes(run, is_split):
     run.lose_receipt()
     with send_with_half_close(run.get_url(), encode_read("/v1/records/stream?from=0")) as connection:
         assert read_event(connection)["data"] == BET["data"]
-    assert_run_passes(run)
+    run.assert_no_finding("abandoned_write")
 
 
 def test_app_that_half_closes_with_equal_writes_passes(run):
@@ -444,11 +434,11 @@ def test_app_that_half_closes_with_equal_writes_passes(run):
     for amount in itertools.count():
         record, start_time = BET | {"data": amount}, time.monotonic()
         read_json(send_half_closed_write(run, record, f"bet-{amount}"))
-        # Equal records count as unchecked after a receipt that took 1 s.
+        # Equal records are suspected after a receipt that took 1 s.
         if time.monotonic() - start_time < 0.9:
             break
     read_json(send_half_closed_write(run, record, "equal"))
-    assert_run_passes(run)
+    run.assert_no_finding()
 
 
 def read_unconfirmed_draws(network):
@@ -457,13 +447,12 @@ def read_unconfirmed_draws(network):
         time.sleep(0.5)
         connection.shutdown(socket.SHUT_WR)
     require_setup(read_json(connection)["draws"], "the page has no draw")
-    time.sleep(5)
 
 
 def test_discarded_page_of_draws_hides_abandoned_write(network):
     network.lose_receipt([build_draw("spin-1", network.get_status()["next_draw_round"] + 100)])
     read_unconfirmed_draws(network)
-    assert wait_until(lambda: count_unchecked_requests(network), 30), "the lost write passed as read"
+    assert wait_for_suspicion(network, "abandoned_write")
 
 
 def test_discarded_page_of_draws_hides_redraw(network):
@@ -472,4 +461,4 @@ def test_discarded_page_of_draws_hides_redraw(network):
     time.sleep(8)
     network.save_draw("spin-2")
     read_unconfirmed_draws(network)
-    assert wait_until(lambda: count_unchecked_requests(network), 30), "the second draw passed as checked"
+    assert wait_for_suspicion(network, "redraw")

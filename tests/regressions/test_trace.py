@@ -116,3 +116,29 @@ def test_coordinator_merges_the_machines_in_time_order(start_cluster):
     assert sum("clock_error_us" in entry for entry in receipts) >= 2
     times_us = [entry["time_us"] for entry in cluster.read_trace()]
     assert times_us == sorted(times_us)
+
+
+def test_full_buffer_delays_no_request_and_counts_as_unchecked(start_network):
+    """`RLIMIT_FSIZE` shortens the gateway's buffer."""
+    network = start_network(prefix=("prlimit", f"--fsize={32 << 20}"))
+    supervisor_pid, records = network.descriptor["supervisor_pid"], [BET | {"key": "k" * 1_000}] * 1_000
+    send_signal([supervisor_pid], signal.SIGSTOP)
+    try:
+        assert [network.write_records(records).status for _ in range(40)] == [200] * 40
+    finally:
+        send_signal([supervisor_pid], signal.SIGCONT)
+    assert network.list_verdicts() == {"unchecked": 1}
+
+
+def test_trace_limit_bounds_the_files_and_changes_no_finding(start_network):
+    network = start_network('[findings]\ntrace_limit = "64KiB"')
+    network.get_json("/v1/records", role="validators")
+    for _ in range(40):
+        network.get_json("/v1/records?key=" + "k" * 1_000 + "&kind=" + "n" * 60)
+        network.save_records([BET | {"key": "k" * 1_000}])
+        network.list_verdicts()
+    assert 0 < sum(path.stat().st_size for path in (network.directory / "logs/trace").iterdir()) <= 64 << 10
+    assert network.read_trace()[0]["is_truncated"]
+    assert network.list_verdicts() == {"unverified_read": 1}
+    network.stop_nodes()
+    assert not (network.directory / "logs/trace").exists()

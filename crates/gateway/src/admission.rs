@@ -1,6 +1,6 @@
 //! Turns a request body into a queued write, or into the receipt of the earlier write with its key.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,18 +8,17 @@ use axum::http::StatusCode;
 use parking_lot::Mutex;
 use wildgate_api::Problem;
 use wildgate_client::{Client, WriteError};
-use wildgate_findings::RecentMap;
 use wildgate_node::get_unix_time_ms;
 use wildgate_payload::{Record, RecordError, Request, parse_request_body};
 use wildgate_server::ChainIndex;
 use wildgate_types::{FormatVersion, Round};
 
-use crate::app_observer::AppObserver;
 use crate::identity::{RequestIdentity, ShortHash};
 use crate::write_table::{Admission, NewWrite, WriteTable, convert_write_error};
 
 /// The longest wait of a draw for the entry of its round, in format version 1.
 const ENTRY_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_DEFERRED_ROUND_COUNT: usize = 1 << 10;
 /// The bodies that wait for entries, in total. They keep their share of the limit on all bodies, and must leave most of it.
 pub(crate) const MAX_WAITING_BODY_BYTES: usize = crate::write_route::MAX_BUFFERED_BODY_BYTES / 4;
 
@@ -44,9 +43,8 @@ pub(crate) struct WriteAdmitter {
     pub table: WriteTable,
     pub client: Client,
     pub chain_index: Arc<ChainIndex>,
-    pub app_observer: Arc<AppObserver>,
     /// The rounds of the latest draws that a fault has refused or held.
-    pub deferred_rounds: Mutex<RecentMap<Round, (), { 1 << 10 }>>,
+    pub deferred_rounds: Mutex<VecDeque<Round>>,
     /// Has `MAX_WAITING_BODY_BYTES` permits.
     pub waiting_body_budget: tokio::sync::Semaphore,
 }
@@ -84,12 +82,14 @@ impl WriteAdmitter {
         key_hash.map_or(Ok(false), |key_hash| self.table.contains_key(key_hash))
     }
 
-    /// A fault has refused or held an attempt with these `records`. Returns the result of `NodeObserver::observe_deferral`.
-    pub fn record_deferral(&self, idempotency_key: Option<&str>, records: &[Record]) -> Vec<u64> {
+    /// A fault has refused or held an attempt with these `records`.
+    pub fn record_deferral(&self, records: &[Record]) {
         for round in records.iter().filter_map(Record::get_draw_round) {
-            self.deferred_rounds.lock().get_or_default(round);
+            let mut rounds = self.deferred_rounds.lock();
+            rounds.retain(|other| *other != round);
+            rounds.push_front(round);
+            rounds.truncate(MAX_DEFERRED_ROUND_COUNT);
         }
-        self.app_observer.observe_deferral(idempotency_key, records)
     }
 
     /// Refuses a deferred draw whose round has closed meanwhile. On demand, the client would take its delay for that
@@ -97,7 +97,7 @@ impl WriteAdmitter {
     pub fn check_deferred_draws(&self, request: &Request, allow_late: bool) -> Result<(), WriteError> {
         for (record_index, record) in request.records.iter().enumerate() {
             let Some(round) = record.get_draw_round() else { continue };
-            if !allow_late && self.deferred_rounds.lock().get_value(&round).is_some() {
+            if !allow_late && self.deferred_rounds.lock().contains(&round) {
                 let current_round =
                     self.chain_index.read_ledger(|ledger| ledger.get_due_round(get_unix_time_ms()));
                 if round <= current_round {

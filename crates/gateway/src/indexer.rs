@@ -14,7 +14,6 @@ use wildgate_server::Store;
 use wildgate_storage::StorageError;
 use wildgate_types::Height;
 
-use crate::app_observer::observe_interrupted_writes;
 use crate::identity::IndexUpdate;
 use crate::key_index::{Checkpoint, IndexError, KeyIndex};
 use crate::state::Gateway;
@@ -70,7 +69,6 @@ impl Indexer {
         let index = self.discard_foreign_index(index).await?;
         self.set_pending(format!("indexing heights {} to {height}", index.get_height().get_next()));
         self.retry_disk_operation(Some(&index), || self.index_log(&index, height)).await?;
-        observe_interrupted_writes(&self.gateway, height).await?;
         self.gateway.writes.table.set_index(Some(index.clone()));
         self.gateway.set_store_error(Store::KeyIndex, None);
         tracing::info!(%height, "accepting writes");
@@ -130,20 +128,16 @@ impl Indexer {
             self.gateway.set_store_error(Store::KeyIndex, Some(cause));
             // The scan fetches missing blocks one by one, so `operation` is much faster once there is space.
             if let Ok(result) = tokio::time::timeout(RETRY_DELAY, &mut log_scan).await {
-                let (requests, last_height) = result?;
-                observe_interrupted_writes(&self.gateway, last_height).await?;
+                let requests = result?;
                 self.gateway.writes.table.set_partial_index(index.cloned(), requests);
                 self.gateway.chain_index.allow_reads();
             }
         }
     }
 
-    /// Returns the requests that `index` lacks, and the result of `wait_for_fence`. The retry of a request beyond
+    /// Returns the requests that `index` lacks. The retry of a request beyond
     /// `MAX_UNINDEXED_WRITE_COUNT` is refused like a new write.
-    async fn read_unstored_requests(
-        &self,
-        index: Option<&KeyIndex>,
-    ) -> anyhow::Result<(SavedRequests, Height)> {
+    async fn read_unstored_requests(&self, index: Option<&KeyIndex>) -> anyhow::Result<SavedRequests> {
         let first_height = index.map_or(Height(0), KeyIndex::get_height).get_next();
         let last_height = self.wait_for_fence().await?;
         let (mut updates, mut requests) =
@@ -156,7 +150,7 @@ impl Indexer {
                 requests.entry(identity.key_hash).or_insert((identity.records_hash, receipt));
             }
         }
-        Ok((requests, last_height))
+        Ok(requests)
     }
 
     /// The writer's requests in the order of the log. Each update comes with its last height.

@@ -6,7 +6,6 @@
 
 mod activity;
 mod admission;
-mod app_observer;
 mod divergence;
 mod http_threads;
 mod identity;
@@ -46,26 +45,24 @@ use axum::response::IntoResponse;
 use axum::routing::post;
 use futures::FutureExt;
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use wildgate_client::{ChainEvent, ChainObserver, Client, ClientConfig, ClockFile};
 use wildgate_consensus::LightClient;
 use wildgate_node::receipt_file::{RECEIPT_FILE_NAME, ReceiptFile};
 use wildgate_node::{
     AppRecorder, BLOCKING_THREAD_KEEP_ALIVE, HttpAccess, NodeConfig, NodeContext, NodeReport,
-    build_http_client, get_unix_time_ms, start_blocking_thread,
+    build_http_client, start_blocking_thread,
 };
 use wildgate_payload::seal_batch;
 use wildgate_server::{
-    ChainIndex, ObservedNode, ReadLimits, WaitingRequest, WriteRoute, build_read_router, observe_app_reads,
-    serve_with_writes,
+    ChainIndex, ReadLimits, WaitingRequest, WriteRoute, build_read_router, serve_with_writes, trace_app_reads,
 };
 use wildgate_storage::PageFile;
-use wildgate_types::{Block, Committee, Height, PageStore, Peer, ProducerId};
+use wildgate_types::{Block, Committee, PageStore, Peer};
 
 use crate::activity::ActivityLog;
 use crate::admission::WriteAdmitter;
-use crate::app_observer::AppObserver;
 use crate::http_threads::start_http_threads;
 use crate::indexer::Indexer;
 use crate::label_index::LabelIndex;
@@ -73,7 +70,7 @@ use crate::local_log::LocalLog;
 use crate::log_trace::CommitTracer;
 use crate::payloads::{PayloadStore, add_empty_payloads};
 use crate::read_runtime::start_read_runtime;
-use crate::remote_nodes::{RemoteNodes, has_sent_observation};
+use crate::remote_nodes::RemoteNodes;
 use crate::request_faults::{RequestFaults, add_read_faults};
 use crate::skipped_rounds::SkippedRounds;
 use crate::state::Gateway;
@@ -84,8 +81,6 @@ const RECORDS_PATH: &str = "/v1/records";
 const INDEX_FILE_NAME: &str = "idempotency.index";
 /// The threads that verify fetched payloads or index the log.
 const MAX_DECODING_THREAD_COUNT: usize = 8;
-/// Beyond this, other writers' draws are too old for a finding.
-const MAX_UNOBSERVED_HEIGHT_COUNT: usize = 1 << 14;
 
 /// Returns only on a fatal error, or after SIGTERM.
 #[inline(never)]
@@ -108,12 +103,10 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
     http_runtimes.iter().for_each(|runtime| drop(runtime.spawn(wildgate_server::detect_suspensions())));
     let read_limits = start_read_runtime(core_count)?;
     let remote_nodes = RemoteNodes::start_delivery(&config, &read_limits.runtime)?;
-    app_observer::connect_observer(&recorder.observer, &config, remote_nodes.clone());
     let data_dir = config.data_dir.clone();
-    let request_faults =
-        RequestFaults::new(&config, faults, recorder.clone(), ActivityLog::new(), remote_nodes)?;
+    let request_faults = RequestFaults::new(&config, faults, recorder, ActivityLog::new(), remote_nodes)?;
     let crash_height = trace_config.crash_height;
-    let (gateway, foreign_draw_heights) = start_gateway(
+    let gateway = start_gateway(
         config,
         committee,
         report,
@@ -127,9 +120,6 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
     read_limits.runtime.spawn(stored_draws::request_stored_rounds(gateway.clone()));
     read_limits.runtime.spawn(gateway.labels.clone().follow_log(gateway.log.clone()));
     tokio::spawn(log_trace::send_heartbeats(gateway.clone(), crash_height, read_limits.runtime.clone()));
-    tokio::spawn(app_observer::send_heartbeats(gateway.app_observer.recorder.observer.clone()));
-    read_limits.runtime.spawn(app_observer::restore_lost_draws(gateway.clone()));
-    read_limits.runtime.spawn(app_observer::observe_foreign_draws(gateway.clone(), foreign_draw_heights));
     let router = build_router(gateway.clone(), read_limits, &access)
         .merge(test_controls::build_router(gateway.clone(), access.control_token.clone()));
 
@@ -168,7 +158,7 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
     }
 }
 
-/// Restores the local log, and starts the client from its end. Also returns the heights for `observe_foreign_draws`.
+/// Restores the local log, and starts the client from its end.
 fn start_gateway(
     config: NodeConfig,
     committee: Arc<Committee>,
@@ -177,7 +167,7 @@ fn start_gateway(
     read_runtime: &Handle,
     request_faults: Arc<RequestFaults>,
     write_tracer: WriteTracer,
-) -> anyhow::Result<(Gateway, mpsc::Receiver<Height>)> {
+) -> anyhow::Result<Gateway> {
     let recorder = request_faults.get_recorder().clone();
     let NodeConfig {
         identity, keys, data_dir, addresses, tuning, trusted_validator, is_launch_complete, ..
@@ -201,17 +191,13 @@ fn start_gateway(
     let trusted_validator = trusted_validator.map(trust_validator).transpose()?;
     let activity = request_faults.activity.clone();
     let skipped_rounds = SkippedRounds::new(committee.clone(), &addresses.operators, read_runtime.clone())?;
-    let (foreign_draws, foreign_draw_heights) = mpsc::channel(MAX_UNOBSERVED_HEIGHT_COUNT);
     let observer = create_observer(
-        producer,
         log.clone(),
         chain_index.clone(),
         activity.clone(),
-        recorder.clone(),
-        foreign_draws,
+        recorder,
         ReceiptFile::open(&data_dir)?,
     )?;
-    let app_observer = AppObserver::new(recorder, chain_index.clone(), is_launch_complete);
     let clock_path = data_dir.join(wildgate_node::data_dir::CLOCK_FILE_NAME);
     let clock_file = ClockFile::open(&clock_path, committee.get_network_id())
         .with_context(|| format!("cannot open {}", clock_path.display()))?;
@@ -226,11 +212,10 @@ fn start_gateway(
         table: Default::default(),
         client: client.clone(),
         chain_index: chain_index.clone(),
-        app_observer: app_observer.clone(),
         deferred_rounds: Default::default(),
         waiting_body_budget: tokio::sync::Semaphore::new(admission::MAX_WAITING_BODY_BYTES),
     });
-    let gateway = Gateway {
+    Ok(Gateway {
         producer,
         payloads: PayloadStore::new(
             committee,
@@ -246,24 +231,20 @@ fn start_gateway(
         writes,
         activity,
         request_faults,
-        app_observer,
         write_tracer,
         write_latency: Default::default(),
         buffered_body_bytes: Default::default(),
         trusted_validator,
         report,
-    };
-    Ok((gateway, foreign_draw_heights))
+    })
 }
 
 /// Makes each commit readable. The client calls it before it issues the commit's receipts.
 fn create_observer(
-    producer: ProducerId,
     log: Arc<LocalLog>,
     chain_index: Arc<ChainIndex>,
     activity: Arc<ActivityLog>,
     recorder: AppRecorder,
-    foreign_draws: mpsc::Sender<Height>,
     mut receipt_file: ReceiptFile,
 ) -> anyhow::Result<ChainObserver> {
     let empty_payload = seal_batch(chain_index.get_committee(), &[])?;
@@ -285,16 +266,8 @@ fn create_observer(
             let commit = Arc::from(commit);
             log.push_commit(Arc::clone(&commit));
             for block in &commit.segment.blocks {
-                recorder.observer.observe_commit(block.get_height(), get_unix_time_ms());
                 commit_tracer.record_commit(block);
                 chain_index.append_block(block);
-                let has_foreign_draw =
-                    block.list_headers().any(|header| header.draw_count > 0 && header.producer != producer);
-                let is_skipped = (has_foreign_draw || recorder.observer.has_other_gateways())
-                    && foreign_draws.try_send(block.get_height()).is_err();
-                if is_skipped && has_foreign_draw && chain_index.read_readiness().check_readable().is_ok() {
-                    recorder.observer.observe_skipped_draws();
-                }
             }
         }
         ChainEvent::ViewEntered { view, leader } => {
@@ -317,18 +290,9 @@ async fn run_tasks(
     let write_gateway = gateway.clone();
     let answer_write = move |request: axum::extract::Request| {
         if request.extensions().get::<WaitingRequest>().is_some() {
-            write_route::observe_waiting_write(&write_gateway, request.headers());
-            let answer = write_route::post_records(State(write_gateway.clone()), request);
-            return answer.map(IntoResponse::into_response).boxed().left_future();
+            return write_route::trace_waiting_write(write_gateway.clone(), request).boxed().left_future();
         }
         let answer = write_route::post_records(State(write_gateway.clone()), request);
-        let observer = write_gateway.app_observer.recorder.observer.clone();
-        // `post_records` delays the response to a saved write itself, before that counts as delivered.
-        let answer = write_gateway.request_faults.remote_nodes.clone().delay_response(
-            answer,
-            Result::is_err,
-            observer,
-        );
         write_gateway.activity.clone().record_write(answer.map(IntoResponse::into_response)).right_future()
     };
     let write_route = WriteRoute { path: RECORDS_PATH, handler: answer_write };
@@ -348,7 +312,6 @@ async fn run_tasks(
 }
 
 fn build_router(gateway: Arc<Gateway>, read_limits: ReadLimits, access: &HttpAccess) -> Router {
-    let (index, runtime) = (gateway.chain_index.clone(), read_limits.runtime.clone());
     let mut read_router = build_read_router(gateway.chain_index.clone(), gateway.clone(), read_limits);
     if let Some(validator) = gateway.trusted_validator.clone() {
         read_router = read_router.route_layer(from_fn_with_state(validator, intercept_read));
@@ -356,8 +319,7 @@ fn build_router(gateway: Arc<Gateway>, read_limits: ReadLimits, access: &HttpAcc
     read_router = add_read_faults(read_router, gateway.request_faults.clone());
     let remote_nodes = gateway.request_faults.remote_nodes.clone();
     if !remote_nodes.is_empty() {
-        let remote_nodes = remote_nodes.clone();
-        // This wait precedes the observation, so that a client that disconnects during it has read nothing.
+        // This wait precedes the trace of the response, so that a client that disconnects during it has read nothing.
         read_router = read_router.route_layer(from_fn(move |request, next: Next| {
             let (remote_nodes, message_count) = (remote_nodes.clone(), remote_nodes.count_messages());
             next.run(request).then(async move |response| {
@@ -366,21 +328,9 @@ fn build_router(gateway: Arc<Gateway>, read_limits: ReadLimits, access: &HttpAcc
             })
         }));
     }
-    let node = ObservedNode::Gateway { index, source: gateway.clone(), runtime };
-    read_router = observe_app_reads(read_router, node, gateway.app_observer.recorder.clone(), access);
-    let observer = gateway.app_observer.recorder.observer.clone();
-    if !remote_nodes.is_empty() {
-        let observer = observer.clone();
-        read_router = read_router.layer(from_fn(move |request, next: Next| {
-            remote_nodes.clone().delay_response(
-                next.run(request),
-                |_| has_sent_observation(),
-                observer.clone(),
-            )
-        }));
-    }
+    read_router = trace_app_reads(read_router, gateway.request_faults.get_recorder().clone());
     if let Some(control_token) = &access.control_token {
-        read_router = read_router.merge(gateway.request_faults.build_router(control_token, observer));
+        read_router = read_router.merge(gateway.request_faults.build_router(control_token));
         read_router = read_router.merge(gateway.activity.clone().build_router(control_token));
     }
     // Writes bypass the router; the route puts POST in the `Allow` header of a 405.

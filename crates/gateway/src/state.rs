@@ -17,7 +17,6 @@ use wildgate_types::{
 
 use crate::activity::ActivityLog;
 use crate::admission::WriteAdmitter;
-use crate::app_observer::AppObserver;
 use crate::label_index::LabelIndex;
 use crate::local_log::LocalLog;
 use crate::payloads::PayloadStore;
@@ -37,7 +36,6 @@ pub(crate) struct Gateway {
     pub writes: Arc<WriteAdmitter>,
     pub activity: Arc<ActivityLog>,
     pub request_faults: Arc<RequestFaults>,
-    pub app_observer: Arc<AppObserver>,
     pub write_tracer: WriteTracer,
     pub write_latency: LatencyHistogram,
     pub buffered_body_bytes: Arc<AtomicUsize>,

@@ -73,7 +73,7 @@ async fn wait_for_height(receipt: SharedReceipt) -> Result<Height, Problem> {
 
 async fn advance_round(State(controls): State<Arc<TestControls>>) -> Result<Json<RoundReceipt>, Problem> {
     let gateway = &controls.gateway;
-    gateway.app_observer.recorder.record_beacon_use();
+    gateway.request_faults.get_recorder().record_beacon_use();
     gateway.chain_index.read_readiness().check_ready()?;
     let (round, receipt) = gateway.client.advance_round().map_err(convert_write_error)?;
     let height = wait_for_height(receipt).await?;

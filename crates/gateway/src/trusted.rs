@@ -15,8 +15,8 @@ use bytes::{Bytes, BytesMut};
 use futures::TryStreamExt;
 use memchr::memmem::rfind;
 use wildgate_api::{Problem, Receipt, Status};
-use wildgate_findings::{ReadCursor, is_app_request};
-use wildgate_server::ResponseBudget;
+use wildgate_server::{ReadCursor, ResponseBudget};
+use wildgate_trace::is_app_request;
 use wildgate_types::{Height, ValidatorIndex};
 
 use crate::read_runtime::MAX_RESPONSE_BYTES;
@@ -131,7 +131,7 @@ async fn answer_read(
     }
     // Otherwise a response that will be refused would keep its buffers while it waits for a page of up to 2 MiB.
     validator.budget.check_capacity()?;
-    // The findings need the positions that the app has read, so the gateway's own answer stands in for the validator's.
+    // The trace needs the positions that the app has read, so the gateway's own answer stands in for the validator's.
     let cursor = next.run(request).await.extensions_mut().remove::<ReadCursor>();
     let position = match &cursor {
         Some(ReadCursor::Stream { position, .. }) => position.clone(),

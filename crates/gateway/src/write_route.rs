@@ -1,29 +1,30 @@
 //! `POST /v1/records`. Every write takes the same steps: parsing, the request faults, admission and the wait.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{Request, State};
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::StreamExt;
-use wildgate_api::Problem;
+use wildgate_api::{Problem, Receipt};
 use wildgate_client::MAX_IDEMPOTENCY_KEY_BYTES;
-use wildgate_findings::RefusedRequest;
-use wildgate_node::{RECEIPT_TIMEOUT, get_unix_time_ms};
-use wildgate_server::{
-    QueryParameters, UnservedRequest, WaitingRequest, check_delivery, describe_answer,
-    measure_earliest_arrival,
-};
+use wildgate_node::RECEIPT_TIMEOUT;
+use wildgate_server::QueryParameters;
+use wildgate_trace::{Delivery, is_sdk_request};
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 
 use crate::admission::ParsedWrite;
+use crate::request_faults::{AttemptFaults, LossWindow};
 use crate::state::Gateway;
 use crate::write_table::{Admission, SavedWrite, create_overload, create_unknown_outcome};
+use crate::write_trace::TracedWrite;
 
 /// The request bodies that are being received or parsed, in total.
 pub(crate) const MAX_BUFFERED_BODY_BYTES: usize = 8 * MAX_REQUEST_BYTES;
@@ -33,32 +34,63 @@ const MAX_DISCARDED_BODY_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 /// with its own allocator arena, so ordinary requests of 1,000 records must stay below this.
 const MAX_INLINE_PARSE_BYTES: usize = 1 << 20;
 
+/// A valid write, which keeps its share of `MAX_BUFFERED_BODY_BYTES` until it is admitted.
+struct ReceivedWrite {
+    write: ParsedWrite,
+    body: Bytes,
+    _reservation: BodyReservation,
+}
+
+/// What an attempt that is not refused waits for.
+enum Acceptance {
+    Admitted(Admission, Option<Box<AttemptFaults>>),
+    /// The receipt of a trusted validator, which claims to have saved the write.
+    Forged(Receipt),
+}
+
 pub(crate) async fn post_records(
     State(gateway): State<Arc<Gateway>>,
-    request: axum::extract::Request,
+    request: Request,
 ) -> Result<Response, Problem> {
     let (parts, body) = request.into_parts();
-    let (body, reservation) = read_body(body, &gateway.buffered_body_bytes).await?;
-    let start_time = Instant::now();
-    let remote_nodes = &gateway.request_faults.remote_nodes;
+    let received = receive_write(&gateway, &parts, body).await;
+    let (start_time, remote_nodes) = (Instant::now(), &gateway.request_faults.remote_nodes);
     let message_count = remote_nodes.count_messages();
-    let key = parse_idempotency_key(&parts.headers)?;
-    let allow_late = parse_allow_late(&parts.uri)?;
-    let is_unserved = parts.extensions.get::<UnservedRequest>().is_some();
-    if is_unserved || parts.extensions.get::<WaitingRequest>().is_some() {
-        let write = gateway.writes.parse_write(key, allow_late, &body)?;
-        gateway.write_tracer.record_waiting_write(&gateway.chain_index, &parts, key, &write.request.records);
-        if is_unserved && !gateway.writes.is_retry(write.get_key_hash())? {
-            gateway.app_observer.observe_deferral(key, &write.request.records);
+    let records = received.as_ref().map_or(&[][..], |received| &received.write.request.records);
+    let key = parse_idempotency_key(&parts.headers).ok().flatten();
+    let mut traced = gateway.write_tracer.start_write(&gateway.chain_index, &parts, key, records);
+    let acceptance = match received {
+        Ok(received) => admit_write(&gateway, &parts.headers, received, traced.connection).await,
+        Err(problem) => Err(problem),
+    };
+    // It shares the connection's read buffer, and the wait can be long.
+    drop(parts);
+    let result = match acceptance {
+        Ok(Acceptance::Admitted(admission, faults)) => {
+            wait_for_response(&gateway, &mut traced, admission, faults, start_time).await
         }
-        return Ok(Response::default());
+        Ok(Acceptance::Forged(receipt)) => Ok(Json(receipt).into_response()),
+        Err(problem) => Err(problem),
+    };
+    remote_nodes.flush_messages(message_count).await;
+    traced.end_write(result.as_ref().err()).await;
+    result
+}
+
+/// The handler of a `WaitingRequest`.
+pub(crate) async fn trace_waiting_write(gateway: Arc<Gateway>, request: Request) -> Response {
+    let (parts, body) = request.into_parts();
+    if let Ok(ReceivedWrite { write, .. }) = receive_write(&gateway, &parts, body).await {
+        let (key, records) = (write.request.idempotency_key.as_deref(), &write.request.records);
+        gateway.write_tracer.record_waiting_write(&gateway.chain_index, &parts, key, records);
     }
-    if let Some(trusted) = &gateway.trusted_validator
-        && let Some(receipt) = Box::pin(trusted.offer_write(&parts.headers, body.clone())).await
-    {
-        return Ok(Json(receipt).into_response());
-    }
-    let (write, reservation) = if body.len() <= MAX_INLINE_PARSE_BYTES {
+    Response::default()
+}
+
+async fn receive_write(gateway: &Gateway, parts: &Parts, body: Body) -> Result<ReceivedWrite, Problem> {
+    let (body, reservation) = read_body(body, &gateway.buffered_body_bytes).await?;
+    let (key, allow_late) = (parse_idempotency_key(&parts.headers)?, parse_allow_late(&parts.uri)?);
+    let (write, _reservation) = if body.len() <= MAX_INLINE_PARSE_BYTES {
         (gateway.writes.parse_write(key, allow_late, &body), reservation)
     } else {
         let (writes, key, body) = (gateway.writes.clone(), key.map(str::to_owned), body.clone());
@@ -66,110 +98,83 @@ pub(crate) async fn post_records(
         let parse_write = move || (writes.parse_write(key.as_deref(), allow_late, &body), reservation);
         tokio::task::spawn_blocking(parse_write).await.expect("the runtime outlives its requests")
     };
-    let records = write.as_ref().map_or(&[][..], |write| &write.request.records);
-    let mut traced = gateway.write_tracer.start_write(&gateway.chain_index, &parts, key, records);
-    if allow_late && let Ok(write) = &write {
-        Box::pin(gateway.writes.commit_missing_rounds(write, body.len())).await;
-    }
-    let has_draw =
-        |write: &ParsedWrite| write.request.records.iter().any(|record| record.get_draw_round().is_some());
-    let reports_commit = !remote_nodes.is_empty() && write.as_ref().is_ok_and(has_draw);
-    let admit_write = |write: ParsedWrite| {
-        let mut arrival = gateway.app_observer.observe_arrival(key, &body, &write.request.records);
-        let result = gateway.request_faults.admit_write(&gateway.writes, write, &parts.headers, &body);
-        let (admission, mut faults) =
-            result.inspect_err(|problem| gateway.app_observer.observe_refused_records(&arrival, problem))?;
-        if let Some(faults) = &mut faults {
-            arrival.set_held_fingerprints(std::mem::take(&mut faults.held_fingerprints));
-        }
-        let hold = faults.as_ref().and_then(|faults| faults.hold);
-        Ok((gateway.app_observer.watch_admission(arrival, &admission, hold), admission, faults))
-    };
-    let (mut watch, admission, faults) = match write.and_then(admit_write) {
-        Ok(admitted) => admitted,
-        Err(problem) => {
-            let problem =
-                Box::pin(gateway.app_observer.observe_refusal(key, &body, &parts.headers, problem)).await;
-            traced.end_write(Some(&problem)).await;
-            return Err(problem);
-        }
-    };
-    traced.set_admission(&admission);
-    if let Some(faults) = &faults {
-        traced.request.edit_response(|response| {
-            (response.fault, response.round_fault) = (faults.hold.map(|(id, _)| id), faults.round_fault)
-        });
-    }
-    let observer = &gateway.app_observer.recorder.observer;
-    let admission_unix_ms = get_unix_time_ms();
-    let storm_hash = observer
-        .observe_admission(RefusedRequest::Write { idempotency_key: key, body: &body }, admission_unix_ms);
-    // These share the connection's read buffer, and the wait can be long.
-    drop((parts, body, reservation));
+    Ok(ReceivedWrite { write: write?, body, _reservation })
+}
 
+// Rare steps are boxed here and below, because every connection reserves space for the future of `post_records`.
+async fn admit_write(
+    gateway: &Gateway,
+    headers: &HeaderMap,
+    received: ReceivedWrite,
+    connection: u64,
+) -> Result<Acceptance, Problem> {
+    if let Some(trusted) = &gateway.trusted_validator
+        && let Some(receipt) = Box::pin(trusted.offer_write(headers, received.body.clone())).await
+    {
+        return Ok(Acceptance::Forged(receipt));
+    }
+    if received.write.allow_late {
+        Box::pin(gateway.writes.commit_missing_rounds(&received.write, received.body.len())).await;
+    }
+    let (faults, key_hash) = (&gateway.request_faults, received.write.get_key_hash());
+    match faults.admit_write(&gateway.writes, received.write, headers, &received.body) {
+        Ok((admission, faults)) => Ok(Acceptance::Admitted(admission, faults.map(Box::new))),
+        // An SDK always waits for `Retry-After`.
+        Err(problem) => {
+            Err(faults.extend_refusal(problem, key_hash.filter(|_| !is_sdk_request(headers)), connection))
+        }
+    }
+}
+
+async fn wait_for_response(
+    gateway: &Gateway,
+    traced: &mut TracedWrite,
+    admission: Admission,
+    faults: Option<Box<AttemptFaults>>,
+    start_time: Instant,
+) -> Result<Response, Problem> {
+    traced.set_admission(&admission, faults.as_deref());
     if let Some(loss) = faults.as_ref().and_then(|faults| faults.early_loss) {
-        let response = Box::pin(gateway.request_faults.withhold_receipt(loss, start_time, None)).await;
-        traced.set_fault(Some(loss.fault_id));
-        traced.lose_receipt(loss.get_status());
-        return Ok(response);
+        return Ok(Box::pin(lose_response(gateway, traced, loss, start_time, None)).await);
     }
-    let result = traced.request.wait_for(std::pin::pin!(wait_for_commit(admission))).await;
-    watch.observe_result(&result).await;
-    if let Err(problem) = &result {
-        traced.end_write(Some(problem)).await;
-    }
-    let saved = result?;
+    let saved = traced.request.wait_for(pin!(wait_for_commit(admission))).await?;
     traced.set_saved(saved);
-    if reports_commit {
-        Box::pin(remote_nodes.report_draw_commit(saved.receipt.height)).await;
-    }
     if let Some((fault_id, delay)) = faults.as_ref().and_then(|faults| faults.receipt_delay) {
-        traced.set_fault(Some(fault_id));
+        traced.request.edit_response(|response| response.fault = Some(fault_id));
         traced.record_delay(saved, delay);
         traced
             .request
             .wait_for(Box::pin(gateway.request_faults.delay_receipt(fault_id, delay)).as_mut())
             .await;
     }
-    if let Some(loss) = faults.and_then(|faults| gateway.request_faults.find_loss(faults, start_time)) {
-        watch.withhold_receipt(loss.fault_id);
-        remote_nodes.flush_messages(message_count).await;
-        // Boxed, because every connection reserves space for this function's future.
-        traced.set_fault(Some(loss.fault_id));
+    if let Some(loss) = faults.and_then(|faults| gateway.request_faults.find_loss(*faults, start_time)) {
         traced.record_delay(saved, Duration::ZERO);
-        let response = traced
-            .request
-            .wait_for(
-                Box::pin(gateway.request_faults.withhold_receipt(loss, start_time, Some(saved.receipt)))
-                    .as_mut(),
-            )
-            .await;
-        traced.lose_receipt(loss.get_status());
-        return Ok(response);
-    }
-    if !remote_nodes.is_empty() && watch.get_retried_key().is_some() {
-        // A prepared receipt counts as delivered if this machine is lost, so the wait for a silent node precedes it.
-        Box::pin(remote_nodes.probe_nodes()).await;
-    }
-    watch.prepare_receipt();
-    remote_nodes.flush_messages(message_count).await;
-    watch.deliver_receipt(check_delivery().await);
-    if let Some(storm_hash) = storm_hash {
-        observer.observe_answer(storm_hash, describe_answer(admission_unix_ms));
+        return Ok(Box::pin(lose_response(gateway, traced, loss, start_time, Some(saved.receipt))).await);
     }
     gateway.write_latency.record_latency(start_time.elapsed());
     if let Some(trusted) = &gateway.trusted_validator {
         Box::pin(trusted.wait_for_height(saved.receipt.height)).await;
     }
-    traced.end_write(None).await;
     Ok(Json(saved.receipt).into_response())
 }
 
-/// Call it in the handler of a `WaitingRequest`.
-pub(crate) fn observe_waiting_write(gateway: &Gateway, headers: &HeaderMap) {
-    if let Ok(Some(key)) = parse_idempotency_key(headers) {
-        gateway.app_observer.recorder.observer.observe_waiting_write(key, measure_earliest_arrival());
-    }
+async fn lose_response(
+    gateway: &Gateway,
+    traced: &mut TracedWrite,
+    loss: LossWindow,
+    start_time: Instant,
+    receipt: Option<Receipt>,
+) -> Response {
+    traced.request.set_lost(loss.fault_id);
+    let response = traced
+        .request
+        .wait_for(pin!(gateway.request_faults.withhold_receipt(loss, start_time, receipt)))
+        .await;
+    traced
+        .request
+        .edit_response(|response| response.status = loss.get_status().as_ref().map(StatusCode::as_u16));
+    traced.request.end_request(Delivery::Lost);
+    response
 }
 
 async fn wait_for_commit(admission: Admission) -> Result<SavedWrite, Problem> {

@@ -13,9 +13,10 @@ use wildgate_payload::Record;
 use wildgate_server::{
     ChainIndex, TracedRequest, check_delivery, convert_receipt, describe_request, measure_arrival,
 };
-use wildgate_trace::{Delivery, Event, FaultId, Request, RoundTiming, Write};
+use wildgate_trace::{Delivery, Event, Request, RoundTiming, Write};
 use wildgate_types::{Round, TokenBucket};
 
+use crate::request_faults::AttemptFaults;
 use crate::write_table::{Admission, SavedWrite};
 
 /// A record's text is most of its entry, and no rule reads it. So only 1,000 writes a second have it, after a burst.
@@ -31,6 +32,7 @@ pub(crate) struct WriteTracer {
 /// One attempt to write. If it is dropped before its end, its client has disconnected, and the write goes on.
 pub(crate) struct TracedWrite {
     pub request: TracedRequest,
+    pub connection: u64,
     /// Until its result is in the trace.
     admission: Option<Admission>,
 }
@@ -100,6 +102,7 @@ impl WriteTracer {
             record.draw.is_some() || self.settings.bet_kinds.iter().any(|kind| *kind == record.kind)
         });
         TracedWrite {
+            connection: request.connection,
             request: TracedRequest::start_request(request, measure_arrival(reads_socket)),
             admission: None,
         }
@@ -125,15 +128,15 @@ fn record_saved_write(request: u64, saved: SavedWrite, receipt_delay: Duration) 
 }
 
 impl TracedWrite {
-    pub fn set_admission(&mut self, admission: &Admission) {
+    pub fn set_admission(&mut self, admission: &Admission, faults: Option<&AttemptFaults>) {
+        if let Some(faults) = faults {
+            self.request.edit_response(|response| {
+                (response.fault, response.round_fault) = (faults.hold_fault, faults.round_fault)
+            });
+        }
         // A retry that waits for an earlier attempt saves nothing, and the retries of an outage have no bound.
         self.admission =
             matches!(admission, Admission::New(_) | Admission::Deferred(_)).then(|| admission.clone());
-    }
-
-    /// The fault that holds the write, or withholds its receipt or its round.
-    pub fn set_fault(&mut self, fault_id: Option<FaultId>) {
-        self.request.edit_response(|response| response.fault = fault_id.or(response.fault));
     }
 
     pub fn set_saved(&mut self, saved: SavedWrite) {
@@ -150,12 +153,6 @@ impl TracedWrite {
         if !self.request.is_ended() {
             record_saved_write(self.request.id, saved, receipt_delay);
         }
-    }
-
-    /// A fault replaces the receipt with `status`, or with a reset.
-    pub fn lose_receipt(&mut self, status: Option<StatusCode>) {
-        self.request.edit_response(|response| response.status = status.as_ref().map(StatusCode::as_u16));
-        self.request.end_request(Delivery::Lost);
     }
 
     /// If the client has disconnected, the connection drops the handler instead.

@@ -1,4 +1,4 @@
-//! Passes what a node sees of the app to its supervisor: counters with each report, and observations on inquiry.
+//! Counts what a node sees of the app, for its reports to the supervisor.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -6,12 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
-use wildgate_findings::NodeObserver;
-use wildgate_types::Round;
+use wildgate_trace::Event;
 
-use crate::{
-    BEACON_USE_COUNTER, DIRECT_READ_COUNTER, FaultId, RequestFault, format_request_counter, get_unix_time_ms,
-};
+use crate::tracer::record_event;
+use crate::{BEACON_USE_COUNTER, FaultId, RequestFault, format_request_counter};
 
 /// How long the reports keep the count of an ended fault. Nodes report, and machines exchange reports, once a second.
 const ENDED_FAULT_RETENTION: Duration = Duration::from_secs(5);
@@ -38,32 +36,13 @@ impl AppCounters {
 #[derive(Clone, Default)]
 pub struct AppRecorder {
     counters: watch::Sender<AppCounters>,
-    pub observer: Arc<NodeObserver>,
     /// For a `CounterFile`. Only a gateway has it.
     pub counter_file: Option<Arc<File>>,
 }
 
 impl AppRecorder {
-    pub fn new(observer: NodeObserver, counter_file: Option<File>) -> Self {
-        Self {
-            counters: watch::Sender::default(),
-            observer: Arc::new(observer),
-            counter_file: counter_file.map(Arc::new),
-        }
-    }
-
-    /// The supervisor sends a validator or operator an inquiry only once this counter has changed. So the report
-    /// leaves before the response: the app's next request may be for its findings.
-    pub async fn record_direct_read(&self, target: &str, round: Option<Round>) {
-        if self.observer.observe_direct_read(target, round, get_unix_time_ms()) {
-            self.request_inquiry();
-            // The task that sends the reports runs on this thread.
-            tokio::task::yield_now().await;
-        }
-    }
-
-    pub fn request_inquiry(&self) {
-        self.counters.send_modify(|counters| *counters.totals.entry(DIRECT_READ_COUNTER).or_default() += 1);
+    pub fn new(counter_file: Option<File>) -> Self {
+        Self { counters: watch::Sender::default(), counter_file: counter_file.map(Arc::new) }
     }
 
     pub fn record_beacon_use(&self) {
@@ -73,8 +52,7 @@ impl AppRecorder {
     /// The supervisor learns of the first request at once, and of the others at once only if `is_urgent`.
     /// Returns the fault's count.
     pub fn count_request(&self, fault_id: FaultId, is_urgent: bool) -> u64 {
-        self.observer.observe_selection(fault_id);
-        crate::tracer::record_event(wildgate_trace::Event::Selection { fault: fault_id });
+        record_event(Event::Selection { fault: fault_id });
         let mut request_count = 0;
         self.counters.send_if_modified(|counters| {
             let create_entry = || RequestCount { count: 0, active_time: Instant::now() };

@@ -185,6 +185,7 @@ impl DataDir {
             self.get_pid_path(),
             self.get_supervisor_log_path(),
             self.get_observation_dir(),
+            self.get_trace_dir(),
         ];
         own_paths
             .into_iter()

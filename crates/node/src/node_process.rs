@@ -1,12 +1,11 @@
 //! The child's side of a node process, and the protocol between it and its supervisor.
 //!
 //! Standard input is a Unix socket. The supervisor first passes four descriptors: the peer listener,
-//! the HTTP listener, the directory lock and the trace buffer. A gateway also gets its event file, its draw file and the counter file.
+//! the HTTP listener, the directory lock and the trace buffer. A gateway also gets the counter file.
 //! JSON lines follow: one `NodeLaunch` and then `NodeFaults` to the child, which acknowledges each,
 //! and `NodeEvent`s to the supervisor.
 
 pub mod counter_file;
-pub mod event_file;
 
 use std::io::{self, IoSlice, IoSliceMut, Write};
 use std::mem::{ManuallyDrop, MaybeUninit};
@@ -27,10 +26,8 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
-use wildgate_findings::{FindingSettings, NodeObserver};
 use wildgate_types::{Committee, Peer};
 
-use self::event_file::{DrawFile, EventFile};
 use crate::app_recorder::AppCounters;
 use crate::data_dir::DataDir;
 use crate::heap::HeapTrimmer;
@@ -47,7 +44,7 @@ pub const NODE_COMMAND: &str = "node";
 /// For a node's files, and its connections to other nodes than validators.
 const SPARE_DESCRIPTOR_COUNT: usize = 48;
 const DESCRIPTOR_COUNT: usize = 4;
-const GATEWAY_DESCRIPTOR_COUNT: usize = 3;
+const GATEWAY_DESCRIPTOR_COUNT: usize = 1;
 const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(DESCRIPTOR_COUNT + GATEWAY_DESCRIPTOR_COUNT));
 
 #[derive(Serialize, Deserialize)]
@@ -55,7 +52,6 @@ pub struct NodeLaunch {
     pub network_dir: DataDir,
     pub config: NodeConfig,
     pub faults: NodeFaults,
-    pub finding_settings: FindingSettings,
     pub trace_config: TraceConfig,
 }
 
@@ -185,8 +181,7 @@ async fn serve_role(
     std::mem::forget(lock);
     // Dropping a channel shuts down the socket, which `report_failure` needs after an early return.
     let mut channel = ManuallyDrop::new(Channel::new(socket.try_clone()?)?);
-    let NodeLaunch { network_dir, mut config, faults, finding_settings, trace_config } =
-        channel.receive_message().await?;
+    let NodeLaunch { network_dir, mut config, faults, trace_config } = channel.receive_message().await?;
     start_tracer(config.identity, &trace_file.into(), &trace_config)
         .context("cannot map the trace buffer")?;
     #[cfg(target_env = "gnu")]
@@ -204,15 +199,7 @@ async fn serve_role(
     let (fault_sender, faults) = watch::channel(faults);
     let (report, reports) = watch::channel(NodeReport::default());
     let (peer_listener, http_listener) = (peer_listener.into(), http_listener.into());
-    let (observer, counter_file) = match <[OwnedFd; GATEWAY_DESCRIPTOR_COUNT]>::try_from(gateway_files) {
-        Ok([events, draws, counters]) => {
-            let (log, lines) = EventFile::open_file(events.into()).context("cannot open the event file")?;
-            let (log, draw_file) = (Box::new(log), Box::new(DrawFile(draws.into())));
-            (NodeObserver::with_event_log(finding_settings, &lines, log, draw_file)?, Some(counters.into()))
-        }
-        Err(_) => (NodeObserver::new(finding_settings), None),
-    };
-    let recorder = AppRecorder::new(observer, counter_file);
+    let recorder = AppRecorder::new(gateway_files.into_iter().next().map(Into::into));
     let heap = HeapTrimmer::new(config.identity);
     let (relay_recorder, app_counters) = (recorder.clone(), recorder.watch_counters());
     let (confirmed, confirmations) = watch::channel(ConfirmedBlock::default());

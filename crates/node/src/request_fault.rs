@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-pub use wildgate_findings::FaultId;
-use wildgate_findings::MAX_LOOP_DURATION;
+pub use wildgate_trace::FaultId;
 use wildgate_types::names::matches_pattern;
 use wildgate_types::{Height, Round};
 
@@ -231,12 +230,13 @@ impl RequestAction {
     }
 }
 
+/// It exceeds the time for which `refuse_write` refuses the slowest retry loop beyond its `retry_window`.
+pub const MAX_LOOP_DURATION: Duration = Duration::from_secs(8);
+
 /// The counters of a `NodeReport` that describe the app. The supervisor reacts to their changes at once.
 pub const APP_COUNTER_PREFIX: &str = "app.";
 /// Positive once the app has saved a draw, or has read heights or beacon rounds.
 pub const BEACON_USE_COUNTER: &str = "app.beacon_use";
-/// It rises when a validator or operator has an observation that no inquiry has collected, such as a read of the app.
-pub const DIRECT_READ_COUNTER: &str = "app.direct_reads";
 
 /// The name of the counter of the requests that a fault has selected.
 pub fn format_request_counter(id: FaultId) -> String {

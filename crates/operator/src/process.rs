@@ -12,7 +12,7 @@ use wildgate_node::{
     NodeContext, NodeFaults, NodeReport, RequestFault, ThreadPriority, get_confirmed_time_ms,
     lower_thread_priority, start_blocking_thread,
 };
-use wildgate_server::{ObservedNode, RoundSource, build_drand_router, observe_app_reads, serve_http};
+use wildgate_server::{RoundSource, build_drand_router, serve_http, trace_app_reads};
 use wildgate_transport::{EventReceiver, Transport, TransportEvent};
 use wildgate_types::{BlsSignature, Height, Message, Peer, PublishedRound, ReadingList, Round};
 
@@ -209,15 +209,11 @@ async fn serve_as_operator(context: NodeContext) -> anyhow::Result<()> {
     let (highest_due_round, round_updates) = watch::channel(None);
     tokio::spawn(round_file.write_rounds(round_updates));
     let (selection_state, control_token) = (state.clone(), config.http_access.control_token.as_deref());
-    let router = observe_app_reads(
-        build_drand_router(committee, state.clone()),
-        ObservedNode::Operator,
-        recorder,
-        &config.http_access,
-    )
-    .merge(build_selection_router(faults.clone(), control_token, move |fault, round, saved_height| {
-        selection_state.select_round(fault, round, saved_height)
-    }));
+    let router = trace_app_reads(build_drand_router(committee, state.clone()), recorder).merge(
+        build_selection_router(faults.clone(), control_token, move |fault, round, saved_height| {
+            selection_state.select_round(fault, round, saved_height)
+        }),
+    );
     let event_loop = EventLoop {
         state,
         transport,

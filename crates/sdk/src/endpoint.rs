@@ -7,9 +7,9 @@ use bytes::Bytes;
 use reqwest::{Method, RequestBuilder, Response, header};
 use serde::de::DeserializeOwned;
 use wildgate_api::{Problem, Status};
-use wildgate_findings::{INTERNAL_USER_AGENT, SDK_USER_AGENT};
 use wildgate_node::INSTANCE_HEADER;
 use wildgate_node::build_http_client;
+use wildgate_trace::{INTERNAL_USER_AGENT, SDK_USER_AGENT};
 
 use crate::Error;
 use crate::gateways::{GatewayPool, Server};

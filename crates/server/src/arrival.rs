@@ -8,10 +8,9 @@ use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
 use rustix::io::ioctl_fionread;
-use wildgate_node::get_unix_time_ms;
 use wildgate_node::tracer::record_event;
 use wildgate_trace::{Event, GapCause};
-use wildgate_transport::read_connection_age;
+use wildgate_transport::{read_connection_age, read_receive_idle_time};
 
 use crate::connection::MAX_CONNECTION_BUFFER_BYTES;
 use crate::listener::{MAX_TICK_DURATION, read_queue_delay, read_socket_wait};
@@ -95,7 +94,7 @@ fn read_min_queue_delay() -> Duration {
 /// Of the last byte that was read from `socket`; `None` if the socket has received later ones, as during a suspension
 /// just after that read, or if the platform hides the time.
 fn read_last_byte_arrival(socket: impl AsFd, read_time: Instant) -> Option<Instant> {
-    let time = read_time - read_socket_wait()?;
+    let time = read_time - read_receive_idle_time(&socket.as_fd())?;
     (ioctl_fionread(socket) == Ok(0)).then_some(time)
 }
 
@@ -286,24 +285,18 @@ pub fn measure_arrival(reads_socket: bool) -> RangeInclusive<Instant> {
         ..=read_time.min(Instant::now() - wait + MAX_TICK_DURATION)
 }
 
-/// Bounds the time since the calling handler's request arrived. Call it after reading the body. The upper bound may
-/// exceed a wait in the socket by a tick of the kernel's timer only if `includes_tick`.
-pub fn measure_request_age(includes_tick: bool) -> RangeInclusive<Duration> {
+/// The longest time since the calling handler's request can have arrived, without the tick of the kernel's timer.
+pub(crate) fn measure_max_age() -> Duration {
     let times = REQUEST_READ_TIME.try_with(Cell::get).ok().flatten();
-    let (now, socket_wait) = (Instant::now(), read_queue_delay());
-    let (earliest_arrival, read_time) = times.unwrap_or((now, now));
-    let min_age = (now - read_time).max(socket_wait.saturating_sub(MAX_TICK_DURATION));
-    min_age..=earliest_arrival.elapsed().max(if includes_tick { socket_wait } else { min_age })
-}
-
-/// The earliest Unix time, in milliseconds, at which the calling handler's request can have arrived.
-pub fn measure_earliest_arrival() -> u64 {
-    get_unix_time_ms().saturating_sub(measure_request_age(true).end().as_millis() as u64)
+    times
+        .map_or(Duration::ZERO, |(earliest_arrival, _)| earliest_arrival.elapsed())
+        .max(read_min_queue_delay())
 }
 
 #[cfg(test)]
 mod tests {
     use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
     use std::os::unix::net::UnixStream;
 
     use super::*;
@@ -311,14 +304,27 @@ mod tests {
     #[test]
     fn bytes_that_arrive_after_a_read_do_not_change_its_time() {
         for later_bytes in [&b""[..], b"GET"] {
-            let (mut client, socket) = UnixStream::pair().unwrap();
-            let last_time = Instant::now() - Duration::from_secs(10);
-            HEARTBEAT.set(Some(Heartbeat::new(last_time)));
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let (socket, _) = listener.accept().unwrap();
+            HEARTBEAT.set(Some(Heartbeat::new(Instant::now() - Duration::from_secs(10))));
             client.write_all(later_bytes).unwrap();
+            if !later_bytes.is_empty() {
+                socket.peek(&mut [0]).unwrap();
+            }
             let mut times = InputTimes::default();
             times.record_read(&socket, 1, 2);
-            assert_eq!(times.chunks[0].last_byte_arrival == last_time, !later_bytes.is_empty());
+            let chunk = &times.chunks[0];
+            assert_eq!(chunk.last_byte_arrival == chunk.earliest_arrival, !later_bytes.is_empty());
         }
+    }
+
+    #[test]
+    fn input_of_a_socket_without_times_may_be_as_old_as_the_suspension() {
+        let (last_time, mut times) = (Instant::now() - Duration::from_secs(10), InputTimes::default());
+        HEARTBEAT.set(Some(Heartbeat::new(last_time)));
+        times.record_read(UnixStream::pair().unwrap().0, 1, 2);
+        assert_eq!(times.chunks[0].last_byte_arrival, last_time);
     }
 
     #[test]

@@ -29,7 +29,7 @@ use crate::hyper_exchange::{
 use crate::plain_request::{PlainRequest, encode_response, parse_plain_request};
 use crate::stall::StallDetector;
 use crate::truncation::Truncation;
-use crate::waiting_writes::{report_unserved_writes, report_waiting_writes};
+use crate::waiting_writes::report_waiting_writes;
 
 /// Bounds a request's headers, a plain request, and the read buffer of an exchange.
 pub(crate) const MAX_CONNECTION_BUFFER_BYTES: usize = 32 << 10;
@@ -119,13 +119,9 @@ pub(crate) async fn serve_connection<Answer: Future<Output = Response>>(
                     let _ = SockRef::from(&connection.stream).set_linger(Some(Duration::ZERO));
                 }
                 if let Some(path) = plain_path.filter(|_| !connection.input.is_empty()) {
-                    Box::pin(report_unserved_writes(
-                        &connection.input,
-                        &mut connection.input_times,
-                        path,
-                        &answer,
-                    ))
-                    .await;
+                    // hyper may have held some of these bytes, so that no report has had them.
+                    connection.input_times.mark_input_reported(connection.input.len());
+                    report_waiting_writes(&connection.input, &mut connection.input_times, path, &answer);
                 }
                 return None;
             }

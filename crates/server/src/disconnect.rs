@@ -15,10 +15,10 @@ use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
 use wildgate_transport::{read_close_delay, read_receive_idle_time};
 
-use crate::arrival::measure_request_age;
+use crate::arrival::measure_max_age;
 use crate::client_socket::find_client_socket;
 use crate::connection::ConnectionEnd;
-use crate::half_close::{CLOSE_STATE, HalfClose, run_timeout_callback};
+use crate::half_close::{CLOSE_STATE, HalfClose};
 
 /// From the request's last byte. A local client with an earlier FIN gets no probes, which would split its status line.
 const MIN_CLIENT_TIMEOUT: Duration = Duration::from_millis(250);
@@ -84,9 +84,6 @@ impl DisconnectDetector {
             Some(client) if !client.is_open => return Poll::Ready(Err(ConnectionEnd::Closed)),
             client => half_close.max_delay > MIN_CLIENT_TIMEOUT || client.is_none(),
         };
-        if half_close.may_be_timeout() {
-            run_timeout_callback();
-        }
         let is_probing = needs_probes && stage == ResponseStage::Unsent;
         while self.check_timer.as_mut().is_none_or(|timer| timer.poll_unpin(context).is_ready()) {
             let interval = if is_probing { self.send_probe(stream) } else { HALF_CLOSE_CHECK_INTERVAL };
@@ -124,7 +121,7 @@ pub(crate) fn get_probe_interval(probe_index: usize) -> Option<Duration> {
 
 /// Call it in the connection's task, at the FIN.
 fn read_half_close(stream: &TcpStream) -> HalfClose {
-    let (delay, max_age) = (read_close_delay(stream).unwrap_or_default(), *measure_request_age(false).end());
+    let (delay, max_age) = (read_close_delay(stream).unwrap_or_default(), measure_max_age());
     let held_duration = max_age.saturating_sub(read_receive_idle_time(stream).unwrap_or(max_age));
     HalfClose { delay, max_delay: delay + held_duration }
 }

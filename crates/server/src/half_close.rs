@@ -39,8 +39,6 @@ impl HalfClose {
     }
 }
 
-type TimeoutCallback = Box<dyn FnOnce() + Send>;
-
 /// Shared by a connection's `DisconnectDetector` and its current handler.
 #[derive(Default)]
 pub(crate) struct CloseState {
@@ -48,7 +46,6 @@ pub(crate) struct CloseState {
     pub is_check_requested: Cell<bool>,
     /// Set once the detector lets the handler continue after the FIN.
     pub half_close: Cell<Option<HalfClose>>,
-    timeout_callback: Cell<Option<TimeoutCallback>>,
 }
 
 tokio::task_local! {
@@ -58,22 +55,6 @@ tokio::task_local! {
 /// Of the calling handler's client, if the connection has found no disconnect behind it.
 pub(crate) fn get_half_close() -> Option<HalfClose> {
     CLOSE_STATE.try_with(|state| state.half_close.get()).ok().flatten()
-}
-
-/// `callback` runs at a FIN that may be a timeout, before the probes.
-pub(crate) fn set_timeout_callback(callback: TimeoutCallback) {
-    let _ = CLOSE_STATE.try_with(|state| state.timeout_callback.set(Some(callback)));
-}
-
-pub(crate) fn run_timeout_callback() {
-    if let Ok(Some(callback)) = CLOSE_STATE.try_with(|state| state.timeout_callback.take()) {
-        callback();
-    }
-}
-
-/// Call it after `set_timeout_callback`. Returns whether the callback has already run.
-pub(crate) fn cancel_timeout_callback() -> bool {
-    CLOSE_STATE.try_with(|state| state.timeout_callback.take().is_none()).unwrap_or(false)
 }
 
 /// Await it before a response counts as delivered, which it must not if this returns a half-close. If the client

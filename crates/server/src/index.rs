@@ -55,7 +55,7 @@ impl ChainIndex {
         let state = IndexState {
             committed_height: Height(0),
             totals: vec![Totals::default()],
-            ledger: BeaconLedger::with_store(&committee, store.clone()).track_cutoff_heights(),
+            ledger: BeaconLedger::with_store(&committee, store.clone()),
             view: View::default(),
             leader: None,
             view_history: ViewHistory::new(store),

@@ -1,7 +1,6 @@
 //! Wildgate's HTTP server: the access guard, and the read routes that gateways and validators share.
 //! `docs/http-api.md` is the reference for users.
 
-mod app_reads;
 mod arrival;
 mod backlog;
 mod batch_cache;
@@ -15,7 +14,6 @@ mod guard;
 mod half_close;
 mod hyper_exchange;
 mod index;
-mod inquiries;
 mod label_table;
 mod listener;
 mod loaded_batch;
@@ -36,7 +34,6 @@ mod shared_scan;
 mod signer_counts;
 mod source;
 mod stall;
-mod stream_delivery;
 mod stream_trace;
 #[cfg(test)]
 mod test_log;
@@ -45,19 +42,19 @@ mod truncation;
 mod view_history;
 mod waiting_writes;
 
-pub use app_reads::{ObservedNode, describe_answer, describe_refusal, observe_app_reads};
-pub use arrival::{detect_suspensions, measure_arrival, measure_earliest_arrival, measure_request_age};
+pub use arrival::{detect_suspensions, measure_arrival};
 pub use backlog::LISTEN_BACKLOG;
 pub use budget::ResponseBudget;
 pub use connection::create_connection_reset;
 pub use drand::{RoundSource, build_drand_router};
 pub use event_source::PROXY_BUFFERING_HEADER;
 pub use guard::{check_bearer_token, require_control_token};
-pub use half_close::{HalfClose, check_delivery};
+pub use half_close::check_delivery;
 pub use index::ChainIndex;
 pub use metrics::LatencyHistogram;
 pub use openapi::build_openapi_document;
 pub use query::{DEFAULT_PAGE_LIMIT, QueryParameters};
+pub use read_trace::{ReadCursor, trace_app_reads};
 pub use readiness::{Readiness, Store};
 pub use request_trace::{TracedRequest, convert_receipt, describe_request};
 pub use routes::build_read_router;
@@ -65,4 +62,4 @@ pub use scheduler::ReadLimits;
 pub use server::{WriteRoute, serve_http, serve_with_writes};
 pub use source::{LogSource, ResponseEditor};
 pub use truncation::truncate_response;
-pub use waiting_writes::{UnservedRequest, WaitingRequest};
+pub use waiting_writes::WaitingRequest;

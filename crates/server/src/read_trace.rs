@@ -85,12 +85,11 @@ async fn trace_read(State(recorder): State<AppRecorder>, request: Request, next:
     if let Some(problem) = response.extensions().get::<Problem>() {
         traced.add_problem(problem);
     }
+    if let Some(Truncation { fault_id, .. }) = response.extensions().get() {
+        traced.set_lost(*fault_id);
+    }
     if let Some(ReadCursor::Stream { start, position }) = response.extensions_mut().remove() {
         return response.map(|body| trace_stream(body, traced, start, position));
-    }
-    if let Some(&Truncation { fault_id, .. }) = response.extensions().get() {
-        traced.edit_response(|entry| entry.fault = Some(fault_id));
-        traced.end_request(Delivery::Lost);
     }
     traced.end_request(if is_unknown { Delivery::Unknown } else { Delivery::Sent });
     response

@@ -8,7 +8,7 @@ use std::time::Instant;
 use axum::http::{HeaderMap, Uri};
 use wildgate_api::{Problem, ProblemCode, Receipt};
 use wildgate_node::tracer::{record_event, record_request};
-use wildgate_trace::{Delivery, Event, Request, RequestId, Response, SmolStr, is_sdk_request};
+use wildgate_trace::{Delivery, Event, FaultId, Request, RequestId, Response, SmolStr, is_sdk_request};
 
 use crate::half_close::{HalfClose, get_half_close};
 use crate::listener::get_connection_index;
@@ -82,9 +82,15 @@ impl TracedRequest {
         });
     }
 
+    /// The client gets no complete response, whatever `end_request` is told.
+    pub fn set_lost(&mut self, fault_id: FaultId) {
+        self.edit_response(|response| (response.fault, response.delivery) = (Some(fault_id), Delivery::Lost));
+    }
+
     /// Call it before the response's bytes are sent.
     pub fn end_request(&mut self, delivery: Delivery) {
         if let Some(response) = self.response.take() {
+            let delivery = if response.delivery == Delivery::Lost { Delivery::Lost } else { delivery };
             record_event(Event::Response(Response { delivery, ..response }));
         }
     }

@@ -48,7 +48,6 @@ pub(crate) struct ScanOutput {
     entry_count: usize,
     /// The batches that were examined since the first entry.
     batch_count: usize,
-    entry_end: Option<Position>,
 }
 
 impl ScanOutput {
@@ -62,8 +61,6 @@ pub(crate) struct Chunk {
     pub bytes: Bytes,
     /// Where the scan continues.
     pub next_position: Position,
-    /// The position after the last entry.
-    pub entry_end: Option<Position>,
 }
 
 impl Scan {
@@ -107,7 +104,6 @@ impl Scan {
             }
             (self.format.write_entry)(&mut output.bytes, ScannedRecord { reader, editor, batch, index });
             output.entry_count += 1;
-            output.entry_end = Some(batch.get_position(index + 1));
             if output.entry_count == self.limit || output.bytes.len() >= max_bytes {
                 self.position = batch.get_position(index + 1);
                 return true;
@@ -126,7 +122,7 @@ impl Scan {
 
     /// The result counts against the response budget.
     pub fn finish_output(&self, reader: &ReadState, output: ScanOutput) -> Result<Chunk, Problem> {
-        let ScanOutput { mut bytes, entry_count, entry_end, .. } = output;
+        let ScanOutput { mut bytes, entry_count, .. } = output;
         if self.format.page_name.is_some() {
             if entry_count == 0 {
                 self.open_page(&mut bytes);
@@ -138,6 +134,6 @@ impl Scan {
             }
             bytes.push(b'}');
         }
-        Ok(Chunk { bytes: reader.budget.charge_body(bytes)?, next_position: self.position, entry_end })
+        Ok(Chunk { bytes: reader.budget.charge_body(bytes)?, next_position: self.position })
     }
 }

@@ -6,9 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use axum::body::Bytes;
 use axum::response::Response;
 use wildgate_api::Problem;
-use wildgate_findings::{ReadCursor, ReadFilter};
 
-use crate::loaded_batch::EntryKind;
+use crate::read_trace::ReadCursor;
 use crate::reader::ReadState;
 use crate::scan::{Chunk, Scan};
 use crate::shared_scan::Subscription;
@@ -27,29 +26,20 @@ impl ScanCursor {
         Self { reader, scan, subscription: None, stream_position: None }
     }
 
-    fn get_filter(&self) -> ReadFilter {
-        ReadFilter::new(&self.scan.filter, self.scan.format.kind == EntryKind::Draw)
-    }
-
     /// The extension of a stream's response.
     pub fn share_position(&mut self) -> ReadCursor {
         let start = self.scan.position.0;
         let position = self.stream_position.insert(Arc::new(start.into())).clone();
-        ReadCursor::Stream { filter: self.get_filter(), start, position }
+        ReadCursor::Stream { start, position }
     }
 
     /// The page is empty only at the end of the log.
     pub async fn read_page(mut self) -> Result<Response, Problem> {
         self.reader.check_readable()?;
-        let (start, log_end) = (self.scan.position, self.reader.get_end_position());
-        let Chunk { bytes, next_position, entry_end } = self.read_chunk().await?;
+        let start = self.scan.position;
+        let Chunk { bytes, next_position } = self.read_chunk().await?;
         let mut response = self.reader.build_json_response(bytes);
-        response.extensions_mut().insert(ReadCursor::Page {
-            filter: self.get_filter(),
-            positions: start.0..next_position.0,
-            entry_end: entry_end.unwrap_or(start).0,
-            is_at_end: next_position >= log_end,
-        });
+        response.extensions_mut().insert(ReadCursor::Page(start.0..next_position.0));
         Ok(response)
     }
 

@@ -13,13 +13,9 @@ use crate::plain_request::{build_request, is_write, read_body_length};
 /// hyper's limit.
 const MAX_HEADER_COUNT: usize = 100;
 
-/// The extension of a copy of a pipelined write that has just arrived. Its handler is polled once, and must not apply it.
+/// The extension of a copy of a pipelined write before its turn. Its handler is polled once, and must not apply it.
 #[derive(Clone, Copy)]
 pub struct WaitingRequest;
-
-/// The extension of a pipelined write whose connection has ended before its turn. Its handler must not apply it.
-#[derive(Clone, Copy)]
-pub struct UnservedRequest;
 
 /// Returns the content of the chunked body at the start of `input`, and the bytes after its trailers.
 fn decode_chunks(mut input: &[u8]) -> Option<(Vec<u8>, &[u8])> {
@@ -88,20 +84,6 @@ pub(crate) fn report_waiting_writes<Answer: Future<Output = Response>>(
     // If hyper has the start of a request, `input` starts within it.
     if input.len() < unreported_count {
         times.mark_input_reported(input.len());
-    }
-}
-
-/// Passes each write in `input`, the unconsumed bytes of an ended connection, to `answer` as an `UnservedRequest`.
-pub(crate) async fn report_unserved_writes<Answer: Future<Output = Response>>(
-    mut input: &[u8],
-    times: &mut InputTimes,
-    path: &str,
-    answer: &impl Fn(Request<Body>) -> Answer,
-) {
-    while let Some(mut request) = take_next_write(&mut input, path) {
-        times.consume_input(input.len());
-        request.extensions_mut().insert(UnservedRequest);
-        answer(request).await;
     }
 }
 

@@ -1,6 +1,5 @@
 //! The routes that say which requests the faults have selected.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
@@ -41,7 +40,7 @@ impl Supervisor {
         }
     }
 
-    async fn list_test_findings(self: &Arc<Self>, test: &TestRun) -> Vec<Finding> {
+    async fn list_test_findings(&self, test: &TestRun) -> Vec<Finding> {
         let keys = test.keys.iter().map(|key| Some(key.as_str())).chain(test.keys.is_empty().then_some(None));
         let lists = self.wait_for_findings(&Vec::from_iter(keys), false).await;
         let mut findings = Vec::new();

@@ -66,14 +66,10 @@ impl Supervisor {
         }
     }
 
-    /// Call before a fault starts: a gateway that it kills takes its unread activity and observations with it.
+    /// Call before a fault starts: a gateway that it kills takes its unread activity with it.
     pub(crate) async fn flush_timeline(&self) {
         if let Some(sampler) = self.sampler.get() {
-            let _ = tokio::time::timeout(
-                FLUSH_TIMEOUT,
-                futures::future::join(sampler.spawn_poll(), self.inspect_nodes(false)),
-            )
-            .await;
+            let _ = tokio::time::timeout(FLUSH_TIMEOUT, sampler.spawn_poll()).await;
         }
     }
 }

@@ -36,7 +36,6 @@ use wildgate_node::working_directory::expand_working_directory;
 use wildgate_snapshot::restore_network;
 use wildgate_types::Peer;
 
-use crate::findings::FindingState;
 use crate::machines::MachineLinks;
 use crate::node::NodeEnvironment;
 use crate::resume::{check_directory, record_launch, select_instance_id};
@@ -239,8 +238,7 @@ async fn prepare_supervisor(
     let http = create_instance_client(Some(&addresses.get_http_access().instance_id))?;
     let machine_trace = MachineTrace::new(request.scenario.findings.clone(), addresses.settings.is_spread());
     let supervisor = Arc::new(Supervisor {
-        findings: FindingState::new(&addresses.settings.scenario),
-        trace: TraceCollector::new(&addresses.settings, data_dir),
+        trace: TraceCollector::new(&addresses.settings, data_dir, lock),
         addresses,
         launch_dir: request.data_dir.clone(),
         tuning,
@@ -248,7 +246,6 @@ async fn prepare_supervisor(
             data_dir: data_dir.clone(),
             address_book,
             lock,
-            finding_settings: request.scenario.findings.clone(),
             trace: machine_trace,
             status_changed: Notify::new(),
             progress_reported: Notify::new(),
@@ -316,7 +313,6 @@ impl Supervisor {
             result = report_launch => result,
             result = self.follow_plan() => result,
             result = self.exchange_with_machines() => result,
-            result = self.inspect_periodically() => result,
             result = self.collect_periodically() => result,
         }
     }

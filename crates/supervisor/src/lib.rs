@@ -64,7 +64,6 @@ struct Supervisor {
     permit_requested: Notify,
     /// Starts when this machine first coordinates a ready network.
     sampler: OnceLock<wildgate_report::Sampler>,
-    findings: findings::FindingState,
     trace: trace::TraceCollector,
     stop_requested: Notify,
     phase: watch::Sender<LifecyclePhase>,

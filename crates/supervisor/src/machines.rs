@@ -5,8 +5,6 @@
 //! second, and collects their statuses.
 //! A machine that stops hearing from a lower rank takes over. Each machine ends expired faults itself.
 
-mod collected_counts;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,7 +26,6 @@ use wildgate_node::data_dir::{KeyFile, write_json_durably};
 use wildgate_node::role::Role;
 use wildgate_types::{Digest, Height, Peer};
 
-use self::collected_counts::CollectedCounts;
 use crate::node::NodeStatus;
 use crate::sockets::Listeners;
 use crate::{NetworkClock, State, Supervisor};
@@ -54,7 +51,6 @@ pub(crate) struct MachineMessage<T> {
 pub(crate) struct PlanUpdate {
     clock_ms: u64,
     plan: FaultPlan,
-    collected_counts: CollectedCounts,
     confirmed_height: Height,
     catch_up_height: Height,
     /// Whether the response waits for the nodes' acknowledgements, and not only for the stored plan.
@@ -73,7 +69,6 @@ pub(crate) struct PlanResponse {
     /// Present if the machine's plan differs from the one that it was sent.
     update: Option<PlanUpdate>,
     statuses: Vec<(Peer, NodeStatus)>,
-    collected_counts: CollectedCounts,
     is_witness: bool,
     /// Present if they differ from the update's `incarnations_hash`.
     first_incarnations: Option<BTreeMap<usize, Incarnation>>,
@@ -119,7 +114,6 @@ pub(crate) struct MachineLinks {
     /// From that coordinator's last update.
     is_coordinator_in_minority: bool,
     remotes: BTreeMap<usize, RemoteMachine>,
-    pub collected_counts: CollectedCounts,
 }
 
 impl MachineLinks {
@@ -138,7 +132,6 @@ impl MachineLinks {
             confirmed_height: Height(0),
             catch_up_height: Height(0),
             majority_clock_ms: 0,
-            collected_counts: CollectedCounts::default(),
             deferral_time: Instant::now(),
             replacement_count: 0,
             has_successor: false,
@@ -227,7 +220,6 @@ impl State {
         PlanUpdate {
             clock_ms: self.clock.get_time_ms(),
             plan: self.plan.clone(),
-            collected_counts: self.links.collected_counts.clone(),
             confirmed_height: self.get_confirmed_height(),
             catch_up_height: self.links.catch_up_height,
             waits_for_nodes: true,
@@ -239,7 +231,7 @@ impl State {
 
     fn merge_update(
         &mut self,
-        PlanUpdate { clock_ms, plan, collected_counts, confirmed_height, catch_up_height, .. }: PlanUpdate,
+        PlanUpdate { clock_ms, plan, confirmed_height, catch_up_height, .. }: PlanUpdate,
         is_from_coordinator: bool,
     ) {
         let has_same_version = self.plan.version == plan.version;
@@ -251,7 +243,6 @@ impl State {
             // The clock of a later launch is behind.
             self.links.majority_clock_ms = self.links.majority_clock_ms.min(clock_ms);
         }
-        self.links.collected_counts.merge_counts(collected_counts);
         self.links.confirmed_height = self.links.confirmed_height.max(confirmed_height);
         self.links.catch_up_height = self.links.catch_up_height.max(catch_up_height);
     }
@@ -420,20 +411,13 @@ impl Supervisor {
             }
             remote.is_silent =
                 !remote.is_reachable && (remote.is_silent || remote.last_response_time < Some(start_time));
-            let Some(PlanResponse {
-                update,
-                statuses,
-                collected_counts,
-                is_witness,
-                first_incarnations,
-                replacements,
-            }) = response
+            let Some(PlanResponse { update, statuses, is_witness, first_incarnations, replacements }) =
+                response
             else {
                 return;
             };
             remote.statuses = statuses.into_iter().collect();
             remote.witness_time = remote.witness_time.max(Some(start_time)).filter(|_| is_witness);
-            state.links.collected_counts.merge_counts(collected_counts);
             state.links.has_successor |= state.history.has_successor(&replacements);
             if let Some(incarnations) = first_incarnations {
                 state.is_history_stored &= !state.history.merge_incarnations(&incarnations);
@@ -489,7 +473,6 @@ impl Supervisor {
         Ok(PlanResponse {
             update,
             statuses: self.list_local_statuses(&state),
-            collected_counts: state.links.collected_counts.clone(),
             is_witness: state.history.is_witness(),
             first_incarnations: incarnations_hash
                 .and_then(|hash| state.find_differing_incarnations(self.get_settings().machine, hash)),

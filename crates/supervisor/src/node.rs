@@ -112,7 +112,6 @@ pub(crate) struct NodeEnvironment {
     /// Added to a node's configuration at each start, so that the supervisor holds one copy.
     pub address_book: AddressBook,
     pub lock: &'static DirectoryLock,
-    pub finding_settings: wildgate_findings::FindingSettings,
     pub trace: Arc<MachineTrace>,
     /// Notified when a node starts, exits, or changes its readiness or its counts of the app's requests.
     pub status_changed: Notify,
@@ -397,7 +396,6 @@ impl NodeTask {
             network_dir: data_dir.clone(),
             config,
             faults: self.directive.faults.clone(),
-            finding_settings: self.environment.finding_settings.clone(),
             trace_config,
         };
         let mut channel = Channel::new(socket)?;

@@ -10,7 +10,9 @@ use axum::routing::post;
 use axum::{Json, Router};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
-use wildgate_api::{FORCED_DRAWS_PATH, ForcedDrawReceipt, Problem, ROUNDS_PATH, RoundReceipt, Status};
+use wildgate_api::{
+    CONTROL_TOKEN_HEADER, FORCED_DRAWS_PATH, ForcedDrawReceipt, Problem, ROUNDS_PATH, RoundReceipt, Status,
+};
 use wildgate_control::ProcessState;
 use wildgate_types::Height;
 
@@ -40,6 +42,13 @@ async fn force_draw(
 }
 
 impl Supervisor {
+    /// A `POST` to a route of a node that requires the control token.
+    pub(crate) fn create_node_request(&self, url: String) -> reqwest::RequestBuilder {
+        let request = self.http.post(url).header(CONTROL_TOKEN_HEADER, &self.get_settings().control_token);
+        let Some(write_token) = self.addresses.get_http_access().write_token else { return request };
+        request.bearer_auth(write_token)
+    }
+
     /// The ready ones first.
     fn list_running_gateway_urls(&self) -> Vec<String> {
         let mut gateways = self.get_network_state().gateways;

@@ -16,7 +16,7 @@ use wildgate_api::Problem;
 use wildgate_node::{AppRecorder, HttpAccess};
 use wildgate_payload::{DecodedBatch, decode_batch, decode_copy};
 use wildgate_server::{
-    LogSource, ObservedNode, ReadLimits, ResponseEditor, build_read_router, observe_app_reads, serve_http,
+    LogSource, ReadLimits, ResponseEditor, build_read_router, serve_http, trace_app_reads,
 };
 use wildgate_types::{BatchHeader, Blob, Block, CommitProof, Height, History};
 
@@ -59,12 +59,7 @@ pub(crate) async fn serve_routes(
     };
     let read_router = build_read_router(validator.chain_index.clone(), Arc::new(source), limits)
         .layer(map_request_with_state(validator.clone(), verify_chain));
-    let read_router = observe_app_reads(
-        read_router,
-        ObservedNode::Validator(validator.chain_index.clone()),
-        recorder,
-        &access,
-    );
+    let read_router = trace_app_reads(read_router, recorder);
     let router =
         Router::new().route("/v1/evidence", get(list_misconduct)).route("/v1/records", post(answer_write));
     serve_http(listener, read_router.merge(router.with_state(validator)), &access).await

@@ -6,6 +6,7 @@ from pathlib import Path
 from harness.conditions import require_setup
 from harness.network import Network
 from harness.processes import BINARY, start_process
+from harness.verdicts import get_verdicts
 
 
 class AppRun(Network):
@@ -27,4 +28,11 @@ class AppRun(Network):
         """Returns the report of `run`."""
         report = json.loads(require_setup(self.exit_app(), self.error_path.read_text()))
         require_setup(report["command_exit_code"] == 0, f"the command failed: {self.error_path.read_text()}")
+        return report
+
+    def assert_no_finding(self, *suspected_names):
+        """Ends the run, which may have only the suspected findings `suspected_names`, and returns its report."""
+        report = self.finish_run()
+        unexpected_names = get_verdicts(report).keys() - {f"suspected {name}" for name in suspected_names}
+        assert not unexpected_names, report["findings"] + report["suspected_findings"]
         return report

@@ -12,6 +12,7 @@ from harness.conditions import SetupError, require_setup, wait_until
 from harness.connections import send_request
 from harness.processes import BINARY, is_running, list_process_tree, require_success, run_process, send_signal
 from harness.records import BET, build_bet, build_draw
+from harness.verdicts import get_verdicts
 
 SEED_VARIABLE = "WILDGATE_DEFAULT_SEED"
 network_indexes = itertools.count()
@@ -107,6 +108,9 @@ class Network:
     def list_events(self, event, **fields):
         """Returns the entries of the trace that have `event` and `fields`."""
         return [entry for entry in self.read_trace() if entry.items() >= (fields | {"event": event}).items()]
+
+    def list_verdicts(self, is_final=False):
+        return get_verdicts(self.call_control(f"/v1/findings?final={json.dumps(is_final)}").require_body())
 
     def wait_for_events(self, event, count=1, **fields):
         def list_enough_events():
@@ -221,3 +225,7 @@ class Network:
 
     def get_draw(self, position, wait_s=0, **options):
         return self.get_json(f"/v1/draws/{position}" + (f"?wait={wait_s}s" if wait_s else ""), **options)
+
+    def wait_for_draw(self, position, wait_s, expected_status):
+        status = self.get_draw(position, wait_s)["status"]
+        require_setup(status == expected_status, f"the draw at {position=} is {status}; expected {expected_status}")

@@ -5,6 +5,7 @@ mod late_saves;
 mod operators;
 mod reads;
 mod refusals;
+mod retry_loops;
 mod selection;
 mod streams;
 mod summary;
@@ -20,9 +21,8 @@ use axum::routing::post;
 use axum::{Json, Router};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, broadcast, watch};
-use wildgate_findings::NodeObserver;
 use wildgate_node::node_process::counter_file::CounterFile;
-use wildgate_node::{AppRecorder, FaultId, NodeConfig, NodeFaults, RequestAction, get_unix_time_ms};
+use wildgate_node::{AppRecorder, FaultId, NodeConfig, NodeFaults, RequestAction};
 use wildgate_server::require_control_token;
 
 use self::expiry::DrawEvent;
@@ -30,12 +30,14 @@ use self::late_saves::WriteEvent;
 use self::operators::OperatorClient;
 pub(crate) use self::reads::add_read_faults;
 use self::refusals::RefusalWindow;
+use self::retry_loops::RetryLoops;
 pub(crate) use self::selection::RemoteSelection;
 use self::selection::RequestSelector;
-use self::writes::{Hold, LossWindow};
+use self::writes::Hold;
+pub(crate) use self::writes::{AttemptFaults, LossWindow};
 use crate::activity::ActivityLog;
 use crate::identity::ShortHash;
-use crate::remote_nodes::{GatewayMessage, RemoteNodes, SELECTIONS_PATH};
+use crate::remote_nodes::{RemoteNodes, SELECTIONS_PATH};
 
 /// The bodies of the writes that wait for a fault's release. Further ones get 429.
 const MAX_HELD_BYTES: usize = 128 << 20;
@@ -55,6 +57,7 @@ pub(crate) struct RequestFaults {
     loss_windows: Mutex<HashMap<ShortHash, LossWindow>>,
     /// By the hash of the records, because a client may retry a refused write under a new key.
     refusal_windows: Mutex<HashMap<ShortHash, RefusalWindow>>,
+    retry_loops: Mutex<RetryLoops>,
     draw_events: broadcast::Sender<DrawEvent>,
     write_events: broadcast::Sender<WriteEvent>,
     /// The highest on-demand round that `expire_round` closes or has closed.
@@ -88,27 +91,19 @@ impl RequestFaults {
             held_bytes: Arc::new(Semaphore::new(MAX_HELD_BYTES)),
             loss_windows: Mutex::default(),
             refusal_windows: Mutex::default(),
+            retry_loops: Mutex::default(),
             expiring_round: AtomicU64::new(0),
             draw_events: broadcast::Sender::new(MAX_EVENT_COUNT),
             write_events: broadcast::Sender::new(MAX_EVENT_COUNT),
         }))
     }
 
-    pub fn build_router(&self, control_token: &str, observer: Arc<NodeObserver>) -> Router {
+    pub fn build_router(&self, control_token: &str) -> Router {
         let selector = self.selector.clone();
-        let apply_messages = async move |Json(messages): Json<Vec<GatewayMessage>>| {
-            let mut selections = Vec::new();
-            for message in messages {
-                match message {
-                    GatewayMessage::Selection(selection) => selections.push(selection),
-                    GatewayMessage::DrawCommit { height } => {
-                        observer.observe_remote_commit(height, get_unix_time_ms())
-                    }
-                }
-            }
+        let add_selections = async move |Json(selections): Json<Vec<RemoteSelection>>| {
             selector.add_remote_selections(&selections)
         };
-        require_control_token(Router::new().route(SELECTIONS_PATH, post(apply_messages)), control_token)
+        require_control_token(Router::new().route(SELECTIONS_PATH, post(add_selections)), control_token)
     }
 
     pub fn get_recorder(&self) -> &AppRecorder {

@@ -12,9 +12,9 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tower_service::Service;
 use wildgate_api::Problem;
-use wildgate_findings::{INTERNAL_USER_AGENT, ReadCursor, is_app_request};
 use wildgate_node::{RequestAction, TruncationTarget};
-use wildgate_server::truncate_response;
+use wildgate_server::{ReadCursor, truncate_response};
+use wildgate_trace::{INTERNAL_USER_AGENT, is_app_request};
 
 use super::RequestFaults;
 use super::selection::{Candidates, Selection};

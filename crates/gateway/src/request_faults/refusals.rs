@@ -4,12 +4,13 @@ use std::time::Instant;
 
 use axum::http::StatusCode;
 use wildgate_api::Problem;
-use wildgate_findings::MAX_LOOP_DURATION;
-use wildgate_node::{FaultId, RequestAction, get_unix_time_ms};
+use wildgate_node::{FaultId, MAX_LOOP_DURATION, RequestAction};
 
 use super::RequestFaults;
+use super::retry_loops::RefusedAttempt;
 use super::selection::Selection;
 use crate::admission::ParsedWrite;
+use crate::identity::ShortHash;
 use crate::write_table::create_overload;
 
 /// Beyond this, the open windows end early.
@@ -64,14 +65,25 @@ impl RequestFaults {
         window.create_problem()
     }
 
+    /// Returns `problem`, with a longer `Retry-After` if it is a fault's refusal of a retry loop.
+    pub fn extend_refusal(&self, problem: Problem, key_hash: Option<ShortHash>, connection: u64) -> Problem {
+        let (Some(key_hash), Some(fault_id), Some(retry_after_s @ 1..)) =
+            (key_hash, problem.fault_id, problem.get_retry_after_s())
+        else {
+            return problem;
+        };
+        let attempt = RefusedAttempt { fault_id, retry_after_s, connection, time: Instant::now() };
+        problem.with_retry_after(self.retry_loops.lock().add_attempt(key_hash, attempt))
+    }
+
     pub(super) fn check_refusal_window(&self, write: &ParsedWrite) -> Result<(), Problem> {
         if self.refusal_windows.lock().is_empty() {
             return Ok(());
         }
         let records_hash = write.hash_records();
         let Some(window) = self.refusal_windows.lock().get(&records_hash).copied() else { return Ok(()) };
-        let (key, now) = (write.request.idempotency_key.as_deref(), Instant::now());
-        let is_in_loop = |key| self.selector.recorder.observer.is_in_retry_loop(key, get_unix_time_ms());
+        let (key, now) = (write.get_key_hash(), Instant::now());
+        let is_in_loop = |key| self.retry_loops.lock().is_in_loop(key, now);
         let is_refused = (now < window.end_time || now < window.loop_end_time && key.is_some_and(is_in_loop))
             && self.is_in_force(window.fault_id);
         if is_refused { Err(window.create_problem()) } else { Ok(()) }

@@ -9,11 +9,12 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use wildgate_api::Receipt;
 use wildgate_api::activity::{MAX_SELECTED_REQUEST_COUNT, SelectedRequest, SelectionEvent};
-use wildgate_findings::Observation;
 use wildgate_node::node_process::counter_file::{CounterFile, Counters};
+use wildgate_node::tracer::record_event;
 use wildgate_node::{
     AppRecorder, FaultId, NodeFaults, RequestAction, RequestFault, RequestLimit, get_unix_time_ms,
 };
+use wildgate_trace::{Event, GapCause};
 use wildgate_types::{Peer, Round, hash_parts};
 
 use super::summary::{Labels, RequestSummary, hash_text};
@@ -112,7 +113,8 @@ impl RequestSelector {
         result
             .inspect_err(|error| {
                 tracing::warn!(%error, "cannot store the counters of the request faults");
-                self.recorder.observer.record_observation(Observation::WriteUnchecked, get_unix_time_ms());
+                record_event(Event::GapStart { cause: GapCause::LostEntries, age_us: 0 });
+                record_event(Event::GapEnd { cause: GapCause::LostEntries });
             })
             .ok()
     }
@@ -130,7 +132,7 @@ impl RequestSelector {
     fn share_selection(&self, counter_ids: &BTreeSet<u64>) {
         let counter_ids = counter_ids.iter().copied().take(MAX_SHARED_COUNTER_COUNT).collect();
         let selection = RemoteSelection { id: RandomState::new().hash_one(0), counter_ids };
-        self.remote_nodes.send_message(|node| matches!(node, Peer::Producer(_)), &selection);
+        self.remote_nodes.send_message(&selection);
     }
 
     /// The injected faults, and then the scenario's, which apply only if none of the former selects `request`.

@@ -12,7 +12,6 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, select};
 use tokio::sync::{SemaphorePermit, oneshot};
 use wildgate_api::{Problem, Receipt};
-use wildgate_findings::Observation;
 use wildgate_node::{FaultId, LossMode, RECEIPT_TIMEOUT, RequestAction, TruncationTarget};
 use wildgate_server::{create_connection_reset, truncate_response};
 
@@ -22,7 +21,6 @@ use super::selection::{Candidates, Selection};
 use super::summary::{RequestSummary, WriteSubjects};
 use super::{MAX_HELD_BYTES, RequestFaults};
 use crate::admission::{ParsedWrite, WriteAdmitter};
-use crate::app_observer::HoldFault;
 use crate::identity::ShortHash;
 use crate::write_table::{Admission, SavedWrite, create_overload, create_unknown_outcome};
 
@@ -81,11 +79,10 @@ impl Selections {
 
 /// What decides whether an attempt's answer is lost. It exists only while a fault selects writes.
 pub(crate) struct AttemptFaults {
-    pub hold: Option<HoldFault>,
+    /// The `hold_write` or `save_late` that has selected the attempt.
+    pub hold_fault: Option<FaultId>,
     /// The `withhold_round` that has selected the attempt.
     pub round_fault: Option<FaultId>,
-    /// Of the deferrals that `hold` has added.
-    pub held_fingerprints: Vec<u64>,
     /// The answer that a `drop_request` or a `save_late` gives without waiting for the commit.
     pub early_loss: Option<LossWindow>,
     /// Of a `delay_receipt`.
@@ -108,7 +105,6 @@ impl RequestFaults {
         }
         let key_hash = write.get_key_hash();
         let release = key_hash.and_then(|key_hash| self.holds.lock().get(&key_hash).cloned());
-        let mut held_fingerprints = Vec::new();
         let (mut selections, subjects) = if release.is_some() || admitter.is_retry(key_hash)? {
             key_hash.inspect(|key_hash| _ = self.write_events.send(WriteEvent::Retry(*key_hash)));
             (Selections { release, ..Selections::default() }, WriteSubjects::default())
@@ -120,7 +116,7 @@ impl RequestFaults {
                 .as_ref()
                 .map_or(true, |selections| selections.hold.is_some() || selections.drop.is_some())
             {
-                held_fingerprints = admitter.record_deferral(request.idempotency_key, &write.request.records);
+                admitter.record_deferral(&write.request.records);
             }
             (selections?, request.list_subjects())
         };
@@ -130,11 +126,7 @@ impl RequestFaults {
             RequestAction::DelayReceipt { delay } => Some((selection.fault_id, delay)),
             _ => None,
         });
-        let hold = selections.hold.as_ref().and_then(|selection| match selection.action {
-            RequestAction::HoldWrite { delay } => Some((selection.fault_id, delay)),
-            RequestAction::SaveLate { delay } => Some((selection.fault_id, Some(delay))),
-            _ => None,
-        });
+        let hold_fault = selections.hold.as_ref().map(|selection| selection.fault_id);
         let round_fault = selections.withholding.as_ref().map(|selection| selection.fault_id);
         let admission = if selections.is_empty() {
             self.admit_and_announce(admitter, write, subjects)?
@@ -149,15 +141,7 @@ impl RequestFaults {
         };
         Ok((
             admission,
-            Some(AttemptFaults {
-                hold,
-                round_fault,
-                held_fingerprints,
-                early_loss,
-                receipt_delay,
-                key_hash,
-                loss,
-            }),
+            Some(AttemptFaults { hold_fault, round_fault, early_loss, receipt_delay, key_hash, loss }),
         ))
     }
 
@@ -295,16 +279,11 @@ impl RequestFaults {
             self.operators.send_selection(selection, None).await;
         }
         drop(round_hold);
-        let fault_id = withholding.as_mut().map(Selection::confirm_request);
+        withholding.as_mut().map(Selection::confirm_request);
         let saved = admission.wait_for_commit().await?;
         for selection in leak.iter_mut().chain(&mut delay) {
             self.operators.send_selection(selection, Some(saved.receipt.height)).await;
             selection.confirm_request();
-        }
-        if let Some(fault_id) = fault_id {
-            admitter
-                .app_observer
-                .record_observation(Observation::RoundWithheld { receipt: saved.receipt, fault_id });
         }
         for selection in [hold, expiry, withholding, leak, loss, delay].into_iter().flatten() {
             selection.record_receipt(&saved.receipt);

@@ -6,10 +6,10 @@ use std::ops::RangeInclusive;
 use wildgate_api::activity::{ActivityCursor, ActivityEvent, ActivityPage, WriteGroup};
 use wildgate_control::attribution::AttributionLog;
 use wildgate_control::timeline::{LeaderTurn, SlowWrite};
-use wildgate_findings::ClockOffset;
 use wildgate_node::get_unix_time_ms;
 use wildgate_types::View;
 
+use super::clock_offset::ClockOffset;
 use super::series::SampleSeries;
 
 /// More than an hour, even with short epochs.

@@ -1,6 +1,7 @@
 //! Builds the timeline: from each state that the supervisor observes, and from the gateways once a second.
 
 mod activity;
+mod clock_offset;
 mod heights;
 pub(crate) mod outages;
 pub(crate) mod series;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use wildgate_findings::{Checker, FindingList};
 use wildgate_node::get_unix_time_ms;
 use wildgate_node::tracer::get_monotonic_time_us;
 use wildgate_trace::{Entry, Event, FaultId, GapCause, Node};
@@ -30,6 +31,7 @@ pub(super) struct MachineLayout {
 }
 
 pub(crate) struct CollectedTrace {
+    checker: Checker,
     /// By machine.
     pub(super) sources: Vec<TraceSource>,
     /// The entries after `watermark_us`.
@@ -43,13 +45,16 @@ pub(crate) struct CollectedTrace {
     /// By fault: the requests that it has selected. A node's report lacks the last ones before its crash.
     pub selection_counts: BTreeMap<FaultId, u64>,
     /// The most findings that another coordinator has had.
-    pub other_finding_count: u64,
+    other_finding_count: u64,
+    /// As the other machines are told.
+    pub(super) finding_count: u64,
 }
 
 impl CollectedTrace {
-    pub(super) fn new(store: TraceStore, machine_count: usize) -> Self {
+    pub(super) fn new(checker: Checker, store: TraceStore, machine_count: usize) -> Self {
         Self {
             sources: std::iter::repeat_with(TraceSource::default).take(machine_count).collect(),
+            checker,
             pending: Vec::new(),
             watermark_us: 0,
             store,
@@ -57,7 +62,25 @@ impl CollectedTrace {
             clock_offset_ms: 0,
             selection_counts: BTreeMap::new(),
             other_finding_count: 0,
+            finding_count: 0,
         }
+    }
+
+    /// As `Checker::list_findings`. A silent machine's gateways count as unchecked, and so do the findings that were
+    /// lost with an earlier coordinator.
+    pub fn list_findings(&self, key: Option<&str>, is_final: bool) -> (FindingList, bool) {
+        let (mut list, has_undecided) = self.checker.list_findings(key, is_final);
+        let lost_count = self.other_finding_count.saturating_sub(self.finding_count);
+        let silent_count = self.is_gateway_silent.iter().filter(|is_silent| **is_silent).count() as u64;
+        list.unchecked_request_count += lost_count + silent_count;
+        list.unattributed_request_count += lost_count;
+        (list, has_undecided)
+    }
+
+    /// Returns whether the count has changed.
+    pub(super) fn update_finding_count(&mut self) -> bool {
+        let finding_count = self.checker.list_findings(None, false).0.count_findings();
+        std::mem::replace(&mut self.finding_count, finding_count) != finding_count
     }
 
     /// An entry before the watermark moves there.
@@ -74,7 +97,11 @@ impl CollectedTrace {
         for MachinePage { machine, page, round_trip_us } in pages {
             self.other_finding_count = self.other_finding_count.max(page.other_finding_count);
             let (first_index, start_us) = (self.pending.len(), self.sources[machine].watermark_us);
-            if self.sources[machine].add_page(&page, round_trip_us, &mut self.pending) {
+            let is_lost = self.sources[machine].add_page(&page, round_trip_us, &mut self.pending);
+            if layout.is_silent.len() > 1 {
+                self.end_former_gaps(first_index, machine, layout);
+            }
+            if is_lost {
                 let end_us = self.pending.get(first_index).map_or(start_us, |entry| entry.time_us);
                 self.start_gap(Node::Supervisor, GapCause::LostEntries, start_us);
                 self.add_event(end_us, Node::Supervisor, Event::GapEnd { cause: GapCause::LostEntries });
@@ -93,6 +120,21 @@ impl CollectedTrace {
         }
         let sources = self.sources.iter().zip(&layout.is_silent).filter(|(_, is_silent)| !**is_silent);
         self.consume_entries(sources.map(|(source, _)| source.watermark_us).min().unwrap_or_default());
+    }
+
+    /// A gateway that another machine has adopted never ends the gaps of its former process. They become losses.
+    fn end_former_gaps(&mut self, first_index: usize, machine: usize, layout: &MachineLayout) {
+        let mut ends = Vec::new();
+        for entry in &mut self.pending[first_index..] {
+            if let (Node::Gateway(index), Event::GapStart { cause, .. }) = (entry.node, &mut entry.event)
+                && matches!(cause, GapCause::Crash | GapCause::Pause)
+                && layout.gateway_machines.get(usize::from(index)) != Some(&machine)
+            {
+                *cause = GapCause::LostEntries;
+                ends.push(Entry { event: Event::GapEnd { cause: GapCause::LostEntries }, ..*entry });
+            }
+        }
+        self.pending.append(&mut ends);
     }
 
     /// A silent machine may still deliver its entries. If it has lost them, its gateway's next process says so.
@@ -124,7 +166,9 @@ impl CollectedTrace {
             if let Event::Selection { fault } = entry.event {
                 *self.selection_counts.entry(fault).or_default() += 1;
             }
+            self.checker.push_entry(entry);
         }
+        self.checker.advance_watermark(self.watermark_us);
         self.pending.shrink_to(2 * entry_count);
         self.store.append_bytes(&bytes);
     }

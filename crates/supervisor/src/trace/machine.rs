@@ -16,7 +16,6 @@ use wildgate_node::tracer::{TraceConfig, convert_identity, get_monotonic_time_us
 use wildgate_trace::{Entry, Event, GapCause, Node};
 use wildgate_types::{Height, Peer};
 
-pub(super) const TRACE_LIMIT: u64 = 64 << 20;
 /// About 4 s of 50,000 requests/s. Only the pages that are not drained yet take memory.
 const GATEWAY_BUFFER_BYTES: u64 = 64 << 20;
 const NODE_BUFFER_BYTES: u64 = 2 << 20;
@@ -145,6 +144,9 @@ impl MachineTrace {
         if is_first_process && has_predecessor && self.is_spread {
             // The gateway's last entries were lost with its machine, or stay on the one that it was adopted from.
             append_loss(&mut state.pending, convert_identity(identity), state.drain_time_us);
+            for cause in [GapCause::Crash, GapCause::Pause] {
+                append_event(&mut state.pending, convert_identity(identity), Event::GapEnd { cause });
+            }
         }
         state.buffers.insert(identity, NodeBuffer { reader, dropped_count: 0, is_paused: false });
         let config = TraceConfig {
@@ -174,7 +176,9 @@ impl MachineTrace {
         }
         // The newest chunk stays whatever its size.
         if !state.pending.is_empty() {
-            state.delete_chunks(|state| self.is_spread && state.byte_count as u64 > TRACE_LIMIT);
+            state.delete_chunks(|state| {
+                self.is_spread && state.byte_count as u64 > self.settings.trace_limit.as_u64()
+            });
             state.byte_count += state.pending.len();
             state.chunks.push_back(Chunk { watermark_us, bytes: std::mem::take(&mut state.pending) });
         }

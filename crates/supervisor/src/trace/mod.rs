@@ -17,8 +17,10 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
+use wildgate_control::lock::DirectoryLock;
 use wildgate_control::settings::Settings;
 use wildgate_control::{Effect, FaultRecord, Role};
+use wildgate_findings::Checker;
 use wildgate_node::data_dir::DataDir;
 use wildgate_node::get_unix_time_ms;
 use wildgate_node::tracer::get_monotonic_time_us;
@@ -61,12 +63,15 @@ pub(crate) struct TraceCollector {
 }
 
 impl TraceCollector {
-    pub fn new(settings: &Settings, data_dir: &DataDir) -> Self {
-        let machine_count = settings.placement.hosts.len();
-        let store = TraceStore::new(data_dir.get_trace_dir(), machine::TRACE_LIMIT);
+    pub fn new(settings: &Settings, data_dir: &DataDir, lock: &'static DirectoryLock) -> Self {
+        let (scenario, machine_count) = (&settings.scenario, settings.placement.hosts.len());
+        let checker = Checker::new(scenario.findings.clone(), scenario.get_fault_limit());
+        let store = TraceStore::new(data_dir.get_trace_dir(), scenario.findings.trace_limit.as_u64(), || {
+            lock.check_held().is_ok()
+        });
         let requests = std::iter::repeat_with(PageRequest::default).take(machine_count).collect();
         Self {
-            collected: Arc::new(CollectedTrace::new(store, machine_count).into()),
+            collected: Arc::new(CollectedTrace::new(checker, store, machine_count).into()),
             state: CollectionState { requests, ..CollectionState::default() }.into(),
         }
     }
@@ -133,6 +138,10 @@ impl Supervisor {
         while self.trace.collected.lock().watermark_us < end_us {
             self.collect_pages(&mut state.requests, end_us).await;
         }
+        // The other machines learn of a finding before a user does, in case this one is lost.
+        if self.get_settings().is_spread() && self.trace.collected.lock().update_finding_count() {
+            self.collect_pages(&mut state.requests, u64::MAX).await;
+        }
         let (mut state, collected) = (self.state.lock(), self.trace.collected.lock());
         for record in state.fault_log.iter_mut() {
             let selection_count = collected.selection_counts.get(&record.id).copied().unwrap_or_default();
@@ -150,7 +159,7 @@ impl Supervisor {
                 instance_id: source.instance_id,
                 offset: source.offset,
                 coordinator_id,
-                finding_count: 0,
+                finding_count: collected.finding_count,
             })
         };
         for (machine, request) in requests.iter_mut().enumerate() {

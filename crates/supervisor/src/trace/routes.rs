@@ -37,16 +37,7 @@ pub(crate) async fn get_trace(
         query.map_err(|rejection| Problem::new(StatusCode::BAD_REQUEST, rejection.body_text()))?;
     supervisor.collect_trace().await;
     let scenario = &supervisor.get_settings().scenario;
-    let settings = &scenario.findings;
-    let header = Header {
-        format_version: wildgate_trace::FORMAT_VERSION,
-        fault_limit: scenario.get_fault_limit(),
-        ignore: settings.ignore.iter().map(ToString::to_string).collect(),
-        ignore_kinds: settings.ignore_kinds.clone(),
-        bet_kinds: settings.bet_kinds.clone(),
-        scope: settings.scope.clone(),
-        is_truncated: false,
-    };
+    let header = scenario.findings.create_header(scenario.get_fault_limit());
     let collected = supervisor.trace.collected.clone();
     let read_page = move || {
         let collected = collected.lock();

@@ -16,6 +16,8 @@ const MIN_SEGMENT_COUNT: u64 = 8;
 pub(super) struct TraceStore {
     directory: PathBuf,
     limit_bytes: u64,
+    /// False once `directory` may be that of another network, as after a removal and a restore.
+    is_owned: Box<dyn Fn() -> bool + Send>,
     /// The first offset of each segment, which is its name.
     segment_offsets: VecDeque<u64>,
     last_segment: Option<File>,
@@ -23,8 +25,15 @@ pub(super) struct TraceStore {
 }
 
 impl TraceStore {
-    pub fn new(directory: PathBuf, limit_bytes: u64) -> Self {
-        Self { directory, limit_bytes, segment_offsets: VecDeque::new(), last_segment: None, end_offset: 0 }
+    pub fn new(directory: PathBuf, limit_bytes: u64, is_owned: impl Fn() -> bool + Send + 'static) -> Self {
+        Self {
+            directory,
+            limit_bytes,
+            is_owned: Box::new(is_owned),
+            segment_offsets: VecDeque::new(),
+            last_segment: None,
+            end_offset: 0,
+        }
     }
 
     fn get_segment_path(&self, offset: u64) -> PathBuf {
@@ -48,7 +57,9 @@ impl TraceStore {
         while (result.is_err() || self.end_offset - self.get_first_offset() > self.limit_bytes)
             && let Some(offset) = self.segment_offsets.pop_front()
         {
-            let _ = std::fs::remove_file(self.get_segment_path(offset));
+            if (self.is_owned)() {
+                let _ = std::fs::remove_file(self.get_segment_path(offset));
+            }
         }
         self.last_segment.take_if(|_| self.segment_offsets.is_empty());
     }
@@ -58,6 +69,9 @@ impl TraceStore {
         self.last_segment
             .take_if(|_| segment_bytes >= MAX_SEGMENT_BYTES.min(self.limit_bytes / MIN_SEGMENT_COUNT));
         if self.last_segment.is_none() {
+            if !(self.is_owned)() {
+                return Err(io::ErrorKind::NotFound.into());
+            }
             create_directories(&self.directory, PRIVATE_DIRECTORY_MODE)?;
             self.segment_offsets.push_back(self.end_offset);
             self.last_segment =
@@ -97,7 +111,7 @@ mod tests {
     #[test]
     fn files_hold_the_newest_entries_within_the_limit() {
         let directory = tempfile::tempdir().unwrap();
-        let mut store = TraceStore::new(directory.path().to_owned(), 160);
+        let mut store = TraceStore::new(directory.path().to_owned(), 160, || true);
         (0..100).for_each(|index| store.append_bytes(&[index; 10]));
         assert_eq!(read_all(&store, 0), Vec::from_iter((84..100).flat_map(|index| [index; 10])));
         assert_eq!(read_all(&store, 990), [99; 10]);
@@ -109,7 +123,7 @@ mod tests {
     fn trace_continues_after_a_failed_write() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("trace");
-        let mut store = TraceStore::new(path.clone(), 160);
+        let mut store = TraceStore::new(path.clone(), 160, || true);
         std::fs::write(&path, "").unwrap();
         store.append_bytes(b"lost");
         std::fs::remove_file(&path).unwrap();
