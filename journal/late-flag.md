@@ -1,5 +1,7 @@
 # The `late` flag at its edges
 
+[Cutoffs from operators](cutoffs-from-operators.md) has replaced the readings and the early rounds. The margin and [the last section](#what-no-design-removes) still hold.
+
 ## Problem
 
 Reading the rules showed three gaps. None had appeared in a run.

@@ -7,3 +7,5 @@
 - **Open:** The deferral stays, because it prevents a draw on a known value, and neither regression allows one.
   Deferring only the first reply on each connection would help a client that has written, and was not tried.
 - **Test:** None.
+
+**Closed** by [cutoffs from operators](../cutoffs-from-operators.md). Operators request no heights and wait for no writer. Test: `test_drift_waits_for_idle_gateway`.

@@ -25,3 +25,5 @@ It could state a cutoff in a later record, but that takes a position, and verifi
 
 **Tests:** `test_format_1_draw_on_public_round_is_not_late`, `test_format_1_draw_on_public_round_is_refused_during_outage`, and
 `test_format_1_delayed_draw_is_not_late`, which is expected to fail.
+
+**Closed:** The flag stays, but the API marks each draw of format 1 that is not late with `late_unproven`, and the audit counts them. `test_format_1_delayed_draw_is_not_late` now requires one of the two fields.

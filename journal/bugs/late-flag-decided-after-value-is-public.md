@@ -13,3 +13,5 @@ node. A refusal cannot help, since the draw is saved before a window opens. None
 
 **Tests:** `the_only_operator_with_a_lost_writers_reading_cannot_change_the_flag`, `an_operator_cannot_flag_a_due_round_while_another_is_unreachable` and
 `a_writer_that_returns_during_a_takeover_states_the_same_cutoff`, which are expected to fail.
+
+**Now a limit.** [Cutoffs from operators](../cutoffs-from-operators.md) replaced the readings and those three tests. `one_drifting_operator_flags_a_draw_only_if_another_is_unreachable_for_the_timeout` shows one window.

@@ -18,3 +18,5 @@ The draw is then late, which is the safe answer.
 
 **Tests:** `test_operator_restart_flags_selected_draw`, `the_anchor_of_a_height_reply_confirms_a_stored_leak_height` and `test_restored_backup_ignores_stored_leak_height`.
 `an_operator_that_restarts_before_any_reading_exempts_the_selected_draw` is expected to fail.
+
+**Closed** by [cutoffs from operators](../cutoffs-from-operators.md). The selection has the block's hash, which each operator stores before the round. Test: `a_leak_that_overtakes_the_query_exempts_the_selected_draw`.

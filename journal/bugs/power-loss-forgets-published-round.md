@@ -15,3 +15,5 @@ not `late`.
 with a timeout leaves the same case. A bound that is stored one round ahead has no signature, and would flag a timely draw after each quick restart.
 
 **Test:** `test_power_loss_forgets_published_round`, whose case with a failed write is expected to fail, and `a_failed_write_is_retried`.
+
+**Closed** by [cutoffs from operators](../cutoffs-from-operators.md). An operator now stores a round before it signs it. Both cases of `test_power_loss_forgets_published_round` pass, without a wait before the power loss.

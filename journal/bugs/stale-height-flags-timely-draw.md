@@ -30,3 +30,5 @@ The wait also does not cover a round that two drifting operators compute while t
 
 **Tests:** `test_stale_height_flags_timely_draw`, `test_absent_gateway_leaves_stale_height`, and `a_paused_operator_processes_the_readings_before_a_drift` with its variants for a restart and a partition.
 `a_reading_that_follows_the_wait_is_exempt_from_a_drift` is expected to fail.
+
+**Closed** by [cutoffs from operators](../cutoffs-from-operators.md). Operators compare times instead of heights, so a delayed query describes the commit. Tests: `an_early_round_flags_only_the_later_blocks_that_name_it` and `test_stale_height_flags_timely_draw`.

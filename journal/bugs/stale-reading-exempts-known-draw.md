@@ -28,3 +28,5 @@
   at the request, or that it has taken over.
 - **Not covered:** A client with a gateway's key or with a `ClockFile` must stop with its network. The manual describes neither use.
 - **Tests:** `a_deferred_height_reply_needs_the_commit_of_a_batch_that_follows_the_last_request` and `buffered_commits_of_an_abandoned_chain_exempt_no_draw`.
+
+**Closed** by [cutoffs from operators](../cutoffs-from-operators.md). A commit is identified by its block's hash, and no height exempts a draw. Tests: `a_stored_time_of_another_chain_covers_no_draw` and `test_later_drift_flags_saved_draw`.

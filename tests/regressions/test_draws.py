@@ -14,6 +14,7 @@ import wildgate
 from harness.clocks import build_clock_environment, set_clock_offset
 from harness.conditions import map_concurrently, repeat_in_background, require_setup, wait_until
 from harness.connections import open_connection
+from harness.draws import get_log_path, list_log_entries, wait_for_stored_round
 from harness.processes import REPOSITORY, is_running, run_process, run_tool, send_signal
 from harness.records import HAND, build_bet, build_draw, compute_shuffle
 
@@ -93,7 +94,7 @@ def test_reading_of_copy_clears_late_flag(start_network, create_network):
     copy.save_values(range(100))
     public_round = copy.get_draw(copy.save_draw("draw-in-copy"), wait_s=20)["round"]
     copy.stop_nodes()
-    shutil.copy(copy.directory / "operators/0/readings.json", network.directory / "operators/0")
+    shutil.copy(get_log_path(copy, 0), get_log_path(network, 0))
     time.sleep(5)
     network.start_nodes()
     time.sleep(2)
@@ -319,19 +320,16 @@ def test_gateway_crash_flags_draw_on_unleaked_round(start_network, successor_ind
     network.inject_fault("leak_round", key="leak")
     leaked_round = network.get_status()["next_draw_round"] + 86_400
     network.save_records([build_draw("selected", leaked_round, "leak")])
-    paths = [network.directory / f"operators/{index}/early-rounds.json" for index in range(3)]
-    require_setup(wait_until(lambda: all(path.exists() for path in paths), 30), "no round leaked")
+    wait_for_stored_round(network, leaked_round)
     pids = [network.get_pid("operators", index) for index in (1, 2)]
     send_signal(pids, signal.SIGSTOP)
     rounds = [leaked_round, network.get_status()["next_draw_round"] + 15]
     receipts = [network.save_records([build_draw("draw", round_number)]) for round_number in rounds]
 
-    def has_last_reading():
-        path = network.directory / "operators/0/readings.json"
-        readings = json.loads(path.read_text())["readings"]["0"] if path.exists() else []
-        return any(reading["clock"]["verified_height"] == receipts[-1]["height"] for reading in readings)
+    def has_all_commits():
+        return len({entry["block_hash"] for entry in list_log_entries(network, 0, "commit")}) == 3
 
-    require_setup(wait_until(has_last_reading, 30), "operator 0 did not store the reading")
+    require_setup(wait_until(has_all_commits, 30), "operator 0 did not store the commits")
     crash_id = network.inject_fault("gateway_crash", gateways=[0])
     send_signal(pids, signal.SIGCONT)
     if successor_index == 0:
@@ -347,8 +345,7 @@ def test_leaked_round_is_late_after_resume(start_network):
     network = start_network('beacon_period = "1h"')
     network.inject_fault("leak_round", key="leak")
     network.save_records([build_draw("selected", 9, "leak")])
-    paths = [network.directory / f"operators/{index}/early-rounds.json" for index in range(3)]
-    assert wait_until(lambda: all(path.exists() for path in paths), 30)
+    wait_for_stored_round(network, 9)
     network.stop_nodes()
     network.start_nodes()
 
@@ -391,7 +388,6 @@ def test_format_1_waiting_draws_refuse_other_writes(format_1_network):
         assert network.write_records(bets).status == 200
 
 
-@pytest.mark.open_bug("a draw on a known value is not late", is_intermittent=True)
 def test_format_1_delayed_draw_is_not_late(format_1_network):
     """The leader has the draw before its round is public, and can commit it only afterwards."""
     network = format_1_network
@@ -403,7 +399,21 @@ def test_format_1_delayed_draw_is_not_late(format_1_network):
     network.end_fault(crash_id)
     require_setup(wait_until(lambda: network.get_status()["record_count"] > position, 60), "the draw is not saved")
 
-    assert network.get_draw(position, wait_s=30)["late"], "a draw on a known value is not late"
+    draw = network.get_draw(position, wait_s=30)
+    assert draw["late"] or draw.get("late_unproven"), "a draw on a known value passes as timely"
+
+
+def test_format_1_states_that_timely_draws_are_unproven(format_1_network):
+    network = format_1_network
+    late_position = network.save_records([build_draw("known", 1000)], query="?allow_late=true")["first_position"]
+    positions = [late_position, network.save_records([build_draw("a", 1 << 40)])["first_position"]]
+    for role in "gateways", "validators":
+        draws = [network.get_draw(position, wait_s=1, role=role) for position in positions]
+        assert [(draw["late"], draw.get("late_unproven")) for draw in draws] == [(True, None), (False, True)]
+
+    totals = json.loads(network.require_command("audit", "--json"))["draws"]
+    assert totals["late_unproven_count"] == totals["count"] - totals["late_count"] > 0
+    assert "format version 1 cannot prove" in network.require_command("audit")
 
 
 def test_one_of_two_machines_has_two_beacon_shares(start_cluster):

@@ -6,10 +6,10 @@ import time
 
 import pytest
 
-from harness.clocks import build_clock_environment, set_clock_offset
+from harness.clocks import advance_clock, build_clock_environment, set_clock_offset
 from harness.conditions import require_setup, wait_until
 from harness.disks import Ext4Image
-from harness.draws import assert_timely_draw, block_writes
+from harness.draws import assert_timely_draw, block_writes, wait_for_public_round
 from harness.processes import send_signal, start_process
 from harness.records import build_draw
 
@@ -22,28 +22,26 @@ def disk(stack, tmp_path):
 
 
 def cut_power(disk, network):
-    """The fsyncs that nothing waits for have 5 s, and the kernel's writeback starts after 30 s."""
-    time.sleep(5)
     disk.discard_unsynced_writes()
     network.kill_nodes()
     disk.remount_image()
 
 
-@pytest.mark.parametrize(
-    "has_failed_write", [False, pytest.param(True, marks=pytest.mark.open_bug("a draw on a known value is not late"))]
-)
+@pytest.mark.parametrize("has_failed_write", [False, True])
 def test_power_loss_forgets_published_round(tmp_path, disk, start_network, has_failed_write):
     """The chain lacks the round, and the clock returns to the time before it. A failed write stands for a slow one."""
     clock_path = tmp_path / "clock"
     set_clock_offset(clock_path, 0)
     environment = build_clock_environment(clock_path)
-    network = start_network('beacon_period = "1h"', directory=disk.mount_point / "network", environment=environment)
+    network = start_network('beacon_period = "10m"', directory=disk.mount_point / "network", environment=environment)
     network.inject_fault("crash", validators="all")
-    with block_writes(network, "round.json", range(3) if has_failed_write else []):
-        set_clock_offset(clock_path, 3_600)
-        is_public = wait_until(lambda: network.call_node("/public/2", role="operators").status == 200, 120)
-        require_setup(is_public, "round 2 is not public")
-        cut_power(disk, network)
+    with block_writes(network, range(3) if has_failed_write else []):
+        advance_clock(network, clock_path, 600)
+        if has_failed_write:
+            is_public = wait_until(lambda: network.call_node("/public/2", role="operators").status == 200, 3)
+            assert not is_public, "no operator has stored a public round"
+    wait_for_public_round(network, 2)
+    cut_power(disk, network)
     set_clock_offset(clock_path, 0)
     network.start_nodes()
     position = network.save_records([build_draw("known", 2)], query="?allow_late=true")["first_position"]
@@ -51,10 +49,12 @@ def test_power_loss_forgets_published_round(tmp_path, disk, start_network, has_f
 
 
 def test_power_loss_forgets_clock_reading(disk, start_network):
-    """No operator receives the reading, and the network resumes after the draw's round."""
+    """No operator receives the commit's time, and the network resumes after the draw's round."""
     network = start_network('beacon_period = "1s"', directory=disk.mount_point / "network")
     send_signal([network.get_pid("operators", index) for index in range(3)], signal.SIGSTOP)
     receipt = network.save_records([build_draw("timely", network.get_status()["next_draw_round"] + 10)])
+    # Nothing waits for the fsync of `clocks.bin`, and the kernel's writeback starts after 30 s.
+    time.sleep(5)
     cut_power(disk, network)
     time.sleep(10)
     network.start_nodes()

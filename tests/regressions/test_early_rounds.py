@@ -7,18 +7,15 @@ import time
 import pytest
 
 from harness.conditions import require_setup, wait_until
-from harness.draws import assert_late_draw, assert_timely_draw, block_writes
+from harness.draws import (
+    assert_late_draw,
+    assert_timely_draw,
+    block_writes,
+    wait_for_public_round,
+    wait_for_stored_round,
+)
 from harness.processes import send_signal
 from harness.records import build_draw
-
-
-def wait_for_file(network, path):
-    require_setup(wait_until((network.directory / path).exists, 30), f"{path} is missing")
-
-
-def wait_for_public_round(network, round_number):
-    is_public = wait_until(lambda: network.call_node(f"/public/{round_number}", role="operators").status == 200, 90)
-    require_setup(is_public, f"round {round_number} is not public")
 
 
 def test_restarted_signer_leaves_known_draw_timely(start_network):
@@ -89,15 +86,15 @@ def test_single_drift_flags_unleaked_rounds(start_network):
 
 
 def test_operator_restart_flags_selected_draw(start_network):
-    """Two operators store no reading, so the draw gets its cutoff only after the resume."""
+    """The slow validators do not commit the cutoff, and the gateway loses its commit times."""
     network = start_network('beacon_period = "1s"')
-    with block_writes(network, "readings.json", [1, 2]):
-        network.inject_fault("leak_round", key="leak")
-        receipt = network.save_records([build_draw("selected", network.get_status()["next_draw_round"] + 30, "leak")])
-        paths = [network.directory / f"operators/{index}/early-rounds.json" for index in range(3)]
-        has_anchors = wait_until(lambda: all(path.exists() and "block_hash" in path.read_text() for path in paths), 20)
-        require_setup(has_anchors, "no round leaked")
-        network.stop_nodes()
+    network.inject_fault("leak_round", key="leak")
+    network.inject_fault("delay", validators="all", delay="500ms")
+    round_number = network.get_status()["next_draw_round"] + 30
+    receipt = network.save_records([build_draw("selected", round_number, "leak")])
+    wait_for_stored_round(network, round_number)
+    network.kill_nodes()
+    (network.directory / "gateways/0/clocks.bin").unlink()
     network.start_nodes()
     assert_timely_draw(network, receipt)
 
@@ -106,7 +103,7 @@ def test_restored_backup_ignores_stored_leak_height(tmp_path, start_network):
     """The operators keep their files, but the restored chain has other blocks up to the selected draw's height."""
     network = start_network('beacon_period = "1h"')
     network.stop_nodes()
-    shutil.copytree(network.directory, tmp_path / "backup")
+    shutil.copytree(network.directory, tmp_path / "backup", ignore=shutil.ignore_patterns("operators"))
     network.start_nodes()
     network.save_values(range(100))
     network.inject_fault("leak_round", key="leak")
@@ -126,26 +123,30 @@ def test_unstored_early_round_is_public(start_network):
     def is_public():
         return network.get_json("/public/latest", role="operators")["round"] == 9
 
-    with block_writes(network, "early-rounds.json", [2]):
-        with block_writes(network, "early-rounds.json", [1]):
+    with block_writes(network, [2]):
+        with block_writes(network, [1]):
             network.inject_fault("leak_round", key="leak")
             network.save_records([build_draw("selected", 9, "leak")])
-            wait_for_file(network, "operators/0/early-rounds.json")
+            wait_for_stored_round(network, 9, [0])
             assert not wait_until(is_public, 2), "only one operator has stored a public round"
         assert wait_until(is_public, 20)
 
 
 def test_later_drift_flags_saved_draw(start_network):
-    """Two operators reply only after the drift has started."""
+    """The gateway gets the replies of two operators only after the drift has published the round."""
     network = start_network('beacon_period = "1s"')
-    with block_writes(network, "readings.json", [0, 1]):
-        round_number = network.get_status()["next_draw_round"] + 12
-        receipt = network.save_records([build_draw("timely", round_number)])
-        wait_for_file(network, "operators/2/readings.json")
-        time.sleep(1)
-        network.inject_fault("beacon_drift", operators=[0, 1], offset="-1h")
-        wait_for_public_round(network, round_number + 1)
-        later_receipt = network.save_records([build_draw("known", round_number + 1)])
+    pids = [network.get_pid("operators", index) for index in (0, 1)]
+    send_signal(pids, signal.SIGSTOP)
+    round_number = network.get_status()["next_draw_round"] + 20
+    receipt = network.save_records([build_draw("timely", round_number)])
+    crash_id = network.inject_fault("gateway_crash")
+    send_signal(pids, signal.SIGCONT)
+    network.inject_fault("beacon_drift", operators=[0, 1], offset="-1h")
+    for offset in (0, 1):
+        wait_for_public_round(network, round_number + offset)
+    network.end_fault(crash_id)
+    network.wait_for_gateway()
+    later_receipt = network.save_records([build_draw("known", round_number + 1)], query="?allow_late=true")
     assert_late_draw(network, later_receipt)
     assert_timely_draw(network, receipt)
 
@@ -154,17 +155,21 @@ def test_running_drift_flags_timely_draw(start_network):
     """Two operators reply only after their clocks have reached the draw's round."""
     network = start_network('beacon_period = "1s"')
     network.inject_fault("beacon_drift", operators=[0, 1], offset="-10s")
-    wait_for_file(network, "operators/0/early-rounds.json")
-    with block_writes(network, "readings.json", [0, 1]):
-        round_number = network.get_status()["next_draw_round"] + 25
-        receipt = network.save_records([build_draw("timely", round_number)])
-        wait_for_public_round(network, round_number + 1)
+    pids = [network.get_pid("operators", index) for index in (0, 1)]
+    send_signal(pids, signal.SIGSTOP)
+    round_number = network.get_status()["next_draw_round"] + 15
+    receipt = network.save_records([build_draw("timely", round_number)])
+    # `next_draw_round` is up to 3 rounds ahead, and the drifting clocks are 10.
+    is_reached = wait_until(lambda: network.get_status()["next_draw_round"] >= round_number - 7, 30)
+    send_signal(pids, signal.SIGCONT)
+    require_setup(is_reached, "the drifting clocks have not reached the round")
+    wait_for_public_round(network, round_number)
     assert_timely_draw(network, receipt)
 
 
 @pytest.mark.parametrize("has_resume", [False, True])
 def test_stale_height_flags_timely_draw(start_network, has_resume):
-    """The drift passes the draws' round in an outage, after which the operators compute before they read the lists."""
+    """The drift passes the draws' round in an outage, and the operators then sign before they read the queries."""
     network = start_network('beacon_period = "1s"\n[[faults]]\ntype = "beacon_drift"\noffset = "-10s"')
     pids = [network.get_pid("operators", index) for index in (1, 2)]
     send_signal(pids, signal.SIGSTOP)
@@ -183,7 +188,7 @@ def test_stale_height_flags_timely_draw(start_network, has_resume):
 
 @pytest.mark.parametrize("interruption", ["copy", "resume", "gateway_wipe", "pause"])
 def test_drift_waits_for_idle_gateway(start_network, create_network, interruption):
-    """No gateway has a reading to send, and the fault ends before the operators' wait times out."""
+    """A short drift takes effect although no gateway has a draw to ask about."""
     network = start_network('beacon_period = "1h"\ngateways = 2')
     network.save_records()
     if interruption == "pause":
@@ -205,7 +210,7 @@ def test_drift_waits_for_idle_gateway(start_network, create_network, interruptio
 
 
 def test_absent_gateway_leaves_stale_height(start_network, create_network):
-    """Gateway 0 sends its reading only after the wait. Gateway 1 has the draw's block, and takes over much later."""
+    """Gateway 0 asks only after the drift has published the round. Gateway 1 would take over much later."""
     scenario = "gateways = 2\n"
     network = start_network(scenario)
     send_signal([network.get_pid("operators", index) for index in range(3)], signal.SIGSTOP)

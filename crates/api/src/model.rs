@@ -126,6 +126,9 @@ pub struct Draw {
     pub beacon_height: Option<Height>,
     /// The round's value may have been public before the draw was saved. It is final once the draw is ready.
     pub late: bool,
+    /// Present only if true: `late` is false, but the network has format version 1, whose chain cannot prove that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub late_unproven: bool,
     /// A test chose the outcome, which is possible only if genesis has `allow_forced_draws`.
     #[serde(default)]
     #[schema(required = true)]
@@ -146,6 +149,7 @@ impl Draw {
                 .map(|value| forced_outcome.unwrap_or_else(|| compute_outcome(&value, record, request))),
             beacon_height: state.beacon_height,
             late: state.is_late,
+            late_unproven: state.is_late_unproven,
         }
     }
 }

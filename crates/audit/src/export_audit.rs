@@ -64,7 +64,8 @@ pub fn audit_export(input: impl BufRead, expected_network_id: Option<Digest>) ->
             "heights and positions have no gaps".to_owned(),
         );
         let mut inspector = LogInspector::default();
-        verify_records(&mut reader, &chain, &mut inspector)?.add_to_report(report);
+        verify_records(&mut reader, &chain, &mut inspector)?
+            .add_to_report(report, chain.get_committee().get_format_version());
         report.findings = inspector.list_findings();
         if let count @ 1.. = report.undecodable_batch_count {
             let detail =

@@ -133,7 +133,7 @@ fn audit_network(
             verify_records(logs.as_ref(), &chain, start_height, &mut run_draws, &mut inspector, &mut output)?;
         report.run_draws = Some(run_draws);
         report.findings = inspector.list_findings();
-        totals.add_to_report(report);
+        totals.add_to_report(report, chain.get_committee().get_format_version());
         let detail = format!("{} batches were restored from the validators' shards", report.batch_count);
         report.set_verdict(Promise::Durable, Verdict::Passed, detail);
         if let count @ 1.. = report.undecodable_batch_count {

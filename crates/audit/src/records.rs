@@ -2,7 +2,9 @@
 
 use rayon::prelude::*;
 use wildgate_payload::RequestSpan;
-use wildgate_types::{BatchHeader, Block, Digest, Height, Position, ProducerId, encode_value, hash_parts};
+use wildgate_types::{
+    BatchHeader, Block, Digest, FormatVersion, Height, Position, ProducerId, encode_value, hash_parts,
+};
 
 use crate::export::ExportedDraw;
 use crate::report::AuditError;
@@ -147,7 +149,7 @@ impl RecordTotals {
     }
 
     /// Adds the totals of the whole log, and the verdicts on its records and draws.
-    pub fn add_to_report(&self, report: &mut AuditReport) {
+    pub fn add_to_report(&self, report: &mut AuditReport, format_version: FormatVersion) {
         let &Self { record_count, batch_count, undecodable_batch_count, .. } = self;
         (report.record_count, report.batch_count) = (record_count, batch_count);
         report.undecodable_batch_count = undecodable_batch_count;
@@ -157,8 +159,16 @@ impl RecordTotals {
         report.set_verdict(Promise::Integrity, Verdict::Passed, detail);
         let DrawTotals { count, pending_count, late_count, forced_count, .. } = self.draws;
         let forced = if forced_count > 0 { format!("; {forced_count} are forced") } else { String::new() };
-        let detail =
-            format!("{count} draws, of which {pending_count} are pending and {late_count} are late{forced}");
+        let unproven_count = if format_version == FormatVersion::V1 { count - late_count } else { 0 };
+        report.draws.late_unproven_count = unproven_count;
+        let unproven = if unproven_count > 0 {
+            format!("; format version 1 cannot prove that the other {unproven_count} are not late")
+        } else {
+            String::new()
+        };
+        let detail = format!(
+            "{count} draws, of which {pending_count} are pending and {late_count} are late{forced}{unproven}"
+        );
         report.set_verdict(Promise::Draws, Verdict::Passed, detail);
     }
 }

@@ -1,7 +1,7 @@
 //! Decides when a writer may reopen the rounds that a brief step of its clock has closed.
 //!
-//! A value needs two of the three operators, so the rounds are not public if two have not published them. An operator
-//! that restarts follows the step at once and may lose its last published round, so only the reports on a connection
+//! A value needs two of the three operators, so the rounds are not public if two have not followed the step. An operator
+//! that restarts follows it at once and reports only on its present process, so only the reports on a connection
 //! from before the step count.
 
 use std::time::Duration;
@@ -10,7 +10,7 @@ use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{OperatorIndex, Round};
 
 use crate::RoundPolicy;
-use crate::reading_subject::OPERATOR_QUORUM;
+use crate::cutoff_vote::OPERATOR_QUORUM;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -29,7 +29,7 @@ struct UnconfirmedStep {
     /// That of the requests since the return. A report that repeats it was built after the return.
     request_id: Option<u64>,
     has_reconnected: [bool; OPERATOR_COUNT],
-    /// By operator: after the return, its highest published round was not ahead of the confirmed time.
+    /// By operator: after the return, its highest due round was not ahead of the confirmed time.
     has_current_report: [bool; OPERATOR_COUNT],
     poll_time: Duration,
 }
@@ -67,7 +67,7 @@ impl ClockReturnDetector {
         }
     }
 
-    /// `round` is the highest one that `operator` has published.
+    /// `round` is the `max_due_round` in a reply of `operator`.
     pub fn record_report(
         &mut self,
         policy: RoundPolicy,
@@ -81,11 +81,11 @@ impl ClockReturnDetector {
         }
     }
 
-    /// The id of a request for the operators' reports, if one is due at `now`.
+    /// The `send_time_us` of a request for the operators' reports, if one is due at `now`.
     pub fn poll_report_request(&mut self, now: Duration) -> Option<u64> {
         let step = self.step.as_mut().filter(|step| step.poll_time <= now)?;
         step.poll_time = now + POLL_INTERVAL;
-        step.has_returned.then(|| *step.request_id.get_or_insert(now.as_nanos() as u64))
+        step.has_returned.then(|| *step.request_id.get_or_insert(now.as_micros() as u64))
     }
 
     pub fn get_next_deadline(&self) -> Option<Duration> {

@@ -1,7 +1,7 @@
 //! For each saved draw, the latest round that may have been public when it was saved: its *cutoff*.
 //!
-//! A draw whose round is at or below its cutoff is late. With a periodic beacon the cutoff is the round of
-//! a clock that a writer read after it had verified the draw's commit. No validator's claim enters it.
+//! A draw whose round is at or below its cutoff is late. With a periodic beacon a writer states the cutoff,
+//! from the operators' answers after it has verified the draw's commit. No validator's claim enters it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -267,11 +267,13 @@ impl BeaconLedger {
     pub fn get_draw_state(&self, round: Round, position: Position, height: Height) -> DrawState {
         let (cutoff, beacon_height) =
             (self.cutoffs.get_cutoff(position), self.get_round(round).map(|committed| committed.height));
+        let is_late =
+            cutoff >= Some(round) || beacon_height.is_some_and(|beacon_height| beacon_height <= height);
         DrawState {
             value: cutoff.and(self.get_published_round(round)).map(CommittedRound::compute_value),
             beacon_height,
-            is_late: cutoff >= Some(round)
-                || beacon_height.is_some_and(|beacon_height| beacon_height <= height),
+            is_late,
+            is_late_unproven: !is_late && self.format_version == FormatVersion::V1,
             forced_outcome: self.forced.by_position.get(&position).cloned(),
         }
     }
@@ -286,6 +288,13 @@ impl BeaconLedger {
     /// Whether a draw of any writer waits for a header that covers it.
     pub fn has_uncovered_draw(&self) -> bool {
         !self.cutoffs.get_uncovered_batches().is_empty()
+    }
+
+    /// The hash of the block at `height`, if one of its draws waits for a cutoff.
+    pub fn find_uncovered_block_hash(&self, height: Height) -> Option<Digest> {
+        let batches = self.cutoffs.get_uncovered_batches().values();
+        let mut next_batches = batches.filter_map(|batches| batches.list_from(height).next());
+        next_batches.find(|batch| batch.height == height).map(|batch| batch.block_hash)
     }
 
     pub(crate) fn get_cutoffs(&self) -> &DrawCutoffs {
@@ -311,6 +320,8 @@ pub struct DrawState {
     pub beacon_height: Option<Height>,
     /// The value may have been public before the draw was saved. It is final once the draw is ready.
     pub is_late: bool,
+    /// `is_late` is false in format version 1, whose chain has no cutoffs and so cannot prove that.
+    pub is_late_unproven: bool,
     /// What a test has forced, whether or not the draw permits it.
     pub forced_outcome: Option<Vec<i64>>,
 }

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wildgate_types::{Digest, Height, PageStore, PagedMap, Position, Round, WriterClock};
+use wildgate_types::{Digest, Height, PageStore, PagedMap, Position, Round};
+
+use crate::CommitTime;
 
 /// After this many rounds, any writer gives the cutoff of a draw whose own writer is silent.
 pub const TAKEOVER_ROUND_COUNT: u64 = 20;
@@ -67,12 +69,14 @@ impl UncoveredBatches {
         batches
     }
 
-    /// Whether `clock` was read after the commit of one of these batches, and not on another chain. Without a
-    /// `block_hash` it is from before an upgrade, and so cannot concern a batch that was signed in a later round.
-    pub fn matches_reading(&self, clock: WriterClock, block_hash: Option<Digest>) -> bool {
-        self.list_from(clock.verified_height).next().is_some_and(|batch| {
-            batch.height == clock.verified_height
-                && block_hash.map_or(batch.round <= clock.round, |hash| hash == batch.block_hash)
+    /// Whether `commit` is that of one of these batches, and not from another chain. Without a `block_hash` it is from
+    /// before an upgrade, and so cannot concern a batch that was signed in a later round.
+    pub fn contains_commit(&self, commit: &CommitTime) -> bool {
+        self.list_from(commit.height).next().is_some_and(|batch| {
+            batch.height == commit.height
+                && commit
+                    .block_hash
+                    .map_or(batch.round <= commit.clock_round, |hash| hash == batch.block_hash)
         })
     }
 }

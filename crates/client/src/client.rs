@@ -75,7 +75,6 @@ impl Client {
     }
 
     /// Like `start`. With the same `clock_file` in each process, a crash while the operators are unreachable makes no draw late.
-    /// A client with that file must stop with its network, as a gateway does.
     pub fn start_with_clock_file(
         config: ClientConfig,
         light_client: LightClient,
@@ -96,12 +95,9 @@ impl Client {
             signer: HeaderSigner::new(&committee, producer, &keys),
             nonce: ByteArray(rand::random()),
             block_interval: tuning.block_interval,
-            covering_clocks: clock_file.as_ref().map_or(Vec::new(), |file| file.clocks.clone()),
+            commit_times: clock_file.as_ref().map_or(Vec::new(), ClockFile::list_commit_times),
         };
-        let mut producer = Producer::new(config, light_client, clock.read_time());
-        if clock_file.is_none() {
-            producer.defer_height_replies();
-        }
+        let producer = Producer::new(config, light_client, clock.read_time());
         let (status_sender, status) = watch::channel(producer.get_status());
         let (rounds, round_receiver) = mpsc::channel(MAX_QUEUED_ROUND_COUNT);
         let (batch_rounds, batch_round_receiver) = mpsc::channel(1);

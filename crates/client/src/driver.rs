@@ -164,12 +164,11 @@ impl ClientDriver {
     }
 
     fn apply_output(&mut self, output: ProducerOutput<Reply>) {
-        let ProducerOutput { events, receipts, messages, seal_jobs, former_leaders, covering_clocks } =
-            output;
-        if let Some((file, clocks)) = self.clock_file.as_ref().zip(covering_clocks)
-            && let Err(error) = file.write_clocks(&clocks)
+        let ProducerOutput { events, receipts, messages, seal_jobs, former_leaders, commit_times } = output;
+        if let Some((file, times)) = self.clock_file.as_ref().zip(commit_times)
+            && let Err(error) = file.write_commit_times(&times)
         {
-            tracing::warn!(%error, "cannot store the clock readings that cover draws");
+            tracing::warn!(%error, "cannot store the commit times of draws");
         }
         for job in seal_jobs {
             let (committee, observer) = (self.committee.clone(), self.seal_observer.clone());

@@ -47,7 +47,7 @@ pub use process_limits::{
 
 pub use crate::app_recorder::AppRecorder;
 pub use crate::request_fault::{
-    APP_COUNTER_PREFIX, BEACON_USE_COUNTER, ExpiryMode, FaultId, LossMode, MAX_LOOP_DURATION,
+    APP_COUNTER_PREFIX, BEACON_USE_COUNTER, DrawCommit, ExpiryMode, FaultId, LossMode, MAX_LOOP_DURATION,
     RECEIPT_TIMEOUT, ROUND_SELECTION_PATH, RequestAction, RequestFault, RequestFilter, RequestLimit,
     RoundSelection, TruncationTarget, format_request_counter,
 };

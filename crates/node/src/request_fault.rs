@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 pub use wildgate_trace::FaultId;
 use wildgate_types::names::matches_pattern;
-use wildgate_types::{Height, Round};
+use wildgate_types::{Digest, Round};
 
 use crate::NodeFaults;
 
@@ -161,9 +161,14 @@ pub const ROUND_SELECTION_PATH: &str = "/v1/selected-rounds";
 pub struct RoundSelection {
     pub fault_id: FaultId,
     pub rounds: BTreeSet<Round>,
-    /// The height of the draws' block; 0 if they are not saved yet.
-    #[serde(default)]
-    pub saved_height: Height,
+    /// `None` until the draws are saved.
+    pub commit: Option<DrawCommit>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct DrawCommit {
+    /// That of the draws' block; `None` if they have a cutoff already.
+    pub block_hash: Option<Digest>,
 }
 
 impl NodeFaults {

@@ -1,6 +1,15 @@
 //! The operator's own clock, which `beacon_drift` faults move away from Unix time.
 
+use std::time::Duration;
+
 use wildgate_node::ClockDrift;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    pub unix_ms: u64,
+    /// The machine's monotonic clock, including suspensions. No fault and no step of the wall clock changes it.
+    pub uptime: Duration,
+}
 
 /// The time that the operator's clock shows at `unix_ms`. A slow clock publishes late.
 pub fn read_clock(drifts: &[ClockDrift], unix_ms: u64) -> u64 {

@@ -10,12 +10,13 @@ use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{BlsSignature, Committee, Message, OperatorIndex, Peer, Round, get_share_index};
 
 use crate::pacing::Pace;
+use crate::signing_log::StoredRound;
 use crate::{MAX_BACKLOG_ROUND_COUNT, OperatorSigner, Recipient};
 
 /// Beyond this, the round that was computed first is dropped; it can be computed again.
 const MAX_CACHED_ROUND_COUNT: usize = 4_096;
 /// Beyond this, the round that has waited longest is dropped; its requesters ask again.
-const MAX_PENDING_ROUND_COUNT: usize = 4 * MAX_BACKLOG_ROUND_COUNT as usize;
+pub(crate) const MAX_PENDING_ROUND_COUNT: usize = 4 * MAX_BACKLOG_ROUND_COUNT as usize;
 
 /// Each retry asks for the newest pending round and this many others, in turn. After an outage of two operators, the
 /// third would otherwise complete all its pending rounds at once.
@@ -55,15 +56,18 @@ impl<Value, const CAPACITY: usize> BoundedMap<Value, CAPACITY> {
 }
 
 /// A round for which this operator has only its own partial.
-pub struct PendingRound {
-    pub recipients: BTreeSet<Recipient>,
+struct PendingRound {
+    stored: StoredRound,
+    recipients: BTreeSet<Recipient>,
 }
 
 pub enum PartialOutcome {
     Unneeded,
     Invalid,
     /// The round is complete.
-    Combined(PendingRound),
+    Combined {
+        recipients: BTreeSet<Recipient>,
+    },
 }
 
 pub struct Exchange {
@@ -110,18 +114,9 @@ impl Exchange {
         self.signatures.values.get(&round).copied()
     }
 
-    /// Whether `round` is cached or pending.
-    pub fn contains_round(&self, round: Round) -> bool {
-        self.signatures.values.contains_key(&round) || self.pending.values.contains_key(&round)
-    }
-
     /// The cached rounds up to `last_round`, in descending order.
     pub fn list_rounds(&self, last_round: Round) -> impl Iterator<Item = Round> {
         self.signatures.values.range(..=last_round).rev().map(|(round, _)| *round)
-    }
-
-    fn load_partial(&mut self, round: Round) -> BlsSignature {
-        *self.partials.get_or_insert(round, || self.signer.sign_partial(round))
     }
 
     /// Whether the partials of `other` equal this operator's, so that the two compute no round.
@@ -130,21 +125,9 @@ impl Exchange {
             == get_share_index(other, self.has_duplicate_share)
     }
 
-    /// An invalid `signature` counts toward the limit on the checks that `sender` can cause.
-    pub fn verify_signature(
-        &mut self,
-        unix_ms: u64,
-        sender: OperatorIndex,
-        round: Round,
-        signature: &BlsSignature,
-    ) -> bool {
-        let pace = &mut self.invalid_partial_paces[sender.to_usize()];
-        let is_valid = pace.get_delay_ms(unix_ms) == 0
-            && self.committee.get_scheme().verify_beacon_round(round, signature);
-        if !is_valid {
-            pace.take_token(unix_ms);
-        }
-        is_valid
+    /// The only call that signs with the operator's share.
+    fn load_partial(&mut self, stored: StoredRound) -> BlsSignature {
+        *self.partials.get_or_insert(stored.get_round(), || self.signer.sign_partial(stored.get_round()))
     }
 
     /// `None` if `requester` is over its budget.
@@ -152,27 +135,28 @@ impl Exchange {
         &mut self,
         unix_ms: u64,
         requester: OperatorIndex,
-        round: Round,
+        stored: StoredRound,
     ) -> Option<Message> {
+        let round = stored.get_round();
         let is_allowed = self.partials.values.contains_key(&round)
             || self.partial_paces[requester.to_usize()].take_token(unix_ms);
-        is_allowed.then(|| Message::PartialSignature { round, signature: self.load_partial(round) })
+        is_allowed.then(|| Message::PartialSignature { round, signature: self.load_partial(stored) })
     }
 
-    /// Makes `recipients` wait for `round`, and asks the other operators.
+    /// Makes `recipients` wait for the round, and asks the other operators.
     pub fn start_round(
         &mut self,
-        round: Round,
+        stored: StoredRound,
         recipients: impl IntoIterator<Item = Recipient>,
         messages: &mut Vec<(Peer, Message)>,
     ) {
-        self.send_request(round, messages);
-        let create_round = || PendingRound { recipients: BTreeSet::new() };
-        self.pending.get_or_insert(round, create_round).recipients.extend(recipients);
+        self.send_request(stored, messages);
+        let create_round = || PendingRound { stored, recipients: BTreeSet::new() };
+        self.pending.get_or_insert(stored.get_round(), create_round).recipients.extend(recipients);
     }
 
-    fn send_request(&mut self, round: Round, messages: &mut Vec<(Peer, Message)>) {
-        let signature = self.load_partial(round);
+    fn send_request(&mut self, stored: StoredRound, messages: &mut Vec<(Peer, Message)>) {
+        let (round, signature) = (stored.get_round(), self.load_partial(stored));
         for peer in list_other_operators(self.index) {
             messages.push((peer, Message::PartialSignature { round, signature }));
             messages.push((peer, Message::AttestationRequest { round }));
@@ -202,7 +186,7 @@ impl Exchange {
         rounds.truncate(RETRIED_OLD_ROUND_COUNT);
         self.retried_round = rounds.last().copied().unwrap_or_default();
         for round in [newest_round].into_iter().chain(rounds) {
-            self.send_request(round, messages);
+            self.send_request(self.pending.values[&round].stored, messages);
         }
     }
 
@@ -220,13 +204,15 @@ impl Exchange {
     ) -> PartialOutcome {
         let [own_share, sender_share] =
             [self.index, sender].map(|index| get_share_index(index, self.has_duplicate_share));
+        let Some(&PendingRound { stored, .. }) = self.pending.values.get(&round) else {
+            return PartialOutcome::Unneeded;
+        };
         if own_share == sender_share
-            || !self.pending.values.contains_key(&round)
             || self.invalid_partial_paces[sender.to_usize()].get_delay_ms(unix_ms) > 0
         {
             return PartialOutcome::Unneeded;
         }
-        let partials = [(own_share, self.load_partial(round)), (sender_share, partial)];
+        let partials = [(own_share, self.load_partial(stored)), (sender_share, partial)];
         let is_valid =
             |signature: &BlsSignature| self.committee.get_scheme().verify_beacon_round(round, signature);
         let Some(signature) = self.signer.combine_partials(partials).filter(is_valid) else {
@@ -234,6 +220,8 @@ impl Exchange {
             return PartialOutcome::Invalid;
         };
         self.signatures.get_or_insert(round, || signature);
-        self.pending.remove_round(round).map_or(PartialOutcome::Unneeded, PartialOutcome::Combined)
+        let recipients =
+            self.pending.remove_round(round).map(|pending| pending.recipients).unwrap_or_default();
+        PartialOutcome::Combined { recipients }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use wildgate_beacon::{RandomStream, RoundPolicy, Timetable};
+use wildgate_beacon::{RandomStream, RoundPolicy, RoundSchedule};
 use wildgate_node::Delay;
 use wildgate_types::{OperatorIndex, Peer, Round, encode_value, hash_parts};
 
@@ -23,7 +23,7 @@ pub enum Recipient {
 }
 
 pub struct RoundOutbox {
-    pub timetable: Timetable,
+    pub schedule: RoundSchedule,
     selected: SelectedRounds,
     operator: OperatorIndex,
     delay: Option<Delay>,
@@ -34,7 +34,7 @@ pub struct RoundOutbox {
 impl RoundOutbox {
     pub fn new(policy: RoundPolicy, operator: OperatorIndex) -> Self {
         Self {
-            timetable: Timetable::new(policy),
+            schedule: RoundSchedule::new(policy),
             selected: SelectedRounds::default(),
             operator,
             delay: None,
@@ -47,7 +47,7 @@ impl RoundOutbox {
     }
 
     fn compute_delayed_time_ms(&self, round: Round, recipient: Recipient) -> u64 {
-        let due_time_ms = self.timetable.get_due_time_ms(round);
+        let due_time_ms = self.schedule.get_due_time_ms(round);
         let Some(Delay { delay, jitter }) = self.delay else { return due_time_ms };
         let peer = if let Recipient::Peer(peer) = recipient { Some(peer) } else { None };
         let seed = hash_parts(&[&encode_value(&(self.operator, round, peer))]);

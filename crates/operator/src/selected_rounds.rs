@@ -1,13 +1,13 @@
 //! The rounds that `withhold_round`, `delay_receipt` and `leak_round` faults have selected.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use wildgate_node::{FaultId, RequestAction, RequestFault};
-use wildgate_types::{Height, Round};
+use wildgate_types::Round;
 
 /// Further rounds of either kind are published as usual.
-pub(crate) const MAX_ROUND_COUNT: usize = 4_096;
+const MAX_ROUND_COUNT: usize = 4_096;
 
 /// How long `delay_receipt` withholds a round if the gateway never reports its draw's commit.
 const MAX_COMMIT_WAIT: Duration = Duration::from_secs(5);
@@ -16,8 +16,8 @@ const MAX_COMMIT_WAIT: Duration = Duration::from_secs(5);
 pub struct SelectedRounds {
     /// The release time on the operator's clock, for each fault that withholds a round.
     withheld: BTreeMap<(Round, FaultId), u64>,
-    /// A leak cannot be undone, so these outlast their fault. Each has the height of the draw that first leaked it.
-    leaked: BTreeMap<Round, Height>,
+    /// A leak cannot be undone, so these outlast their fault.
+    leaked: BTreeSet<Round>,
 }
 
 impl SelectedRounds {
@@ -25,12 +25,12 @@ impl SelectedRounds {
         &mut self,
         fault: &RequestFault,
         round: Round,
-        saved_height: Height,
+        is_saved: bool,
         clock_ms: u64,
         due_round: Round,
     ) {
         self.withheld.retain(|_, release_time_ms| *release_time_ms > clock_ms);
-        self.leaked.retain(|leaked, _| *leaked > due_round);
+        self.leaked.retain(|leaked| *leaked > due_round);
         match fault.action {
             RequestAction::WithholdRound { delay } if self.withheld.len() < MAX_ROUND_COUNT => {
                 let release_time_ms = delay.map_or(u64::MAX, |delay| clock_ms + delay.as_millis() as u64);
@@ -38,11 +38,11 @@ impl SelectedRounds {
             }
             // The gateway selects the round before the draw's commit, and again after it.
             RequestAction::DelayReceipt { delay } if self.withheld.len() < MAX_ROUND_COUNT => {
-                let duration = if saved_height == Height(0) { MAX_COMMIT_WAIT } else { 2 * delay };
+                let duration = if is_saved { 2 * delay } else { MAX_COMMIT_WAIT };
                 self.withheld.insert((round, fault.id), clock_ms + duration.as_millis() as u64);
             }
             RequestAction::LeakRound if self.leaked.len() < MAX_ROUND_COUNT => {
-                self.leaked.entry(round).or_insert(saved_height);
+                self.leaked.insert(round);
             }
             _ => {}
         }
@@ -54,15 +54,11 @@ impl SelectedRounds {
     }
 
     pub fn is_leaked(&self, round: Round) -> bool {
-        self.leaked.contains_key(&round)
-    }
-
-    pub fn get_leak_height(&self, round: Round) -> Option<Height> {
-        self.leaked.get(&round).copied()
+        self.leaked.contains(&round)
     }
 
     pub fn get_highest_leaked_round(&self) -> Round {
-        self.leaked.keys().next_back().copied().unwrap_or_default()
+        self.leaked.last().copied().unwrap_or_default()
     }
 
     /// A round that is both leaked and withheld is withheld.

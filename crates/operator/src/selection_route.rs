@@ -7,9 +7,9 @@ use axum::routing::post;
 use axum::{Json, Router};
 use tokio::sync::watch;
 use wildgate_api::Problem;
-use wildgate_node::{NodeFaults, ROUND_SELECTION_PATH, RequestFault, RoundSelection};
+use wildgate_node::{DrawCommit, NodeFaults, ROUND_SELECTION_PATH, RequestFault, RoundSelection};
 use wildgate_server::require_control_token;
-use wildgate_types::{Height, Round};
+use wildgate_types::Round;
 
 /// The gateway may learn of a fault before this operator does.
 const FAULT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -18,10 +18,10 @@ const FAULT_TIMEOUT: Duration = Duration::from_millis(500);
 pub fn build_selection_router(
     faults: watch::Receiver<NodeFaults>,
     control_token: Option<&str>,
-    select_round: impl Fn(&RequestFault, Round, Height) + Clone + Send + Sync + 'static,
+    select_round: impl Fn(&RequestFault, Round, Option<DrawCommit>) + Clone + Send + Sync + 'static,
 ) -> Router {
     let Some(control_token) = control_token else { return Router::new() };
-    let select_rounds = async move |Json(RoundSelection { fault_id, rounds, saved_height })| {
+    let select_rounds = async move |Json(RoundSelection { fault_id, rounds, commit })| {
         let mut faults = faults;
         let is_in_force = faults.wait_for(|faults| faults.find_request_fault(fault_id).is_some());
         let _ = tokio::time::timeout(FAULT_TIMEOUT, is_in_force).await;
@@ -30,7 +30,7 @@ pub fn build_selection_router(
                 format!("fault_id is {fault_id}; expected a withhold_round or leak_round fault in force");
             Problem::new(StatusCode::CONFLICT, detail)
         })?;
-        rounds.into_iter().for_each(|round| select_round(&fault, round, saved_height));
+        rounds.into_iter().for_each(|round| select_round(&fault, round, commit));
         Ok::<_, Problem>(StatusCode::NO_CONTENT)
     };
     require_control_token(Router::new().route(ROUND_SELECTION_PATH, post(select_rounds)), control_token)

@@ -3,27 +3,28 @@
 mod handover;
 mod reports;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use wildgate_beacon::{BatchRounds, BeaconLedger, ClockReturnDetector, DrawGate};
+use wildgate_beacon::{
+    BatchRounds, BeaconLedger, ClockReturnDetector, CommitTime, CutoffCollector, DrawGate,
+};
 use wildgate_consensus::{Envelope, LightClient, Now};
 use wildgate_payload::SealedPayload;
 use wildgate_types::{
-    BatchHeader, Committee, CoveringClock, Digest, ForcedOutcome, Height, Message, OperatorIndex, Peer,
-    ProducerId, Progress, ReadingAnchor, ReadingList, Round, StoredPayload, Timeout, ValidatorIndex,
+    BatchHeader, Committee, CutoffRequest, Digest, ForcedOutcome, Height, Message, OperatorIndex, Peer,
+    ProducerId, Progress, Round, StoredPayload, Timeout, ValidatorIndex,
 };
 
 use crate::batcher::{Batcher, SealConditions};
 use crate::deferral::ReportDeferral;
 use crate::delivery::Delivery;
 use crate::forcing::{assign_outcomes, list_missing_claims};
-use crate::height_replies::DeferredHeightReplies;
 use crate::monitor::LeaderMonitor;
 use crate::poller::{INITIAL_POLL_WIDTH, ProgressPoller};
 use crate::queue::QueueAccess;
-use crate::rounds::{BeaconDuties, build_operator_envelope};
+use crate::rounds::{BeaconSubmitter, build_operator_envelope};
 use crate::sealing::BatchDraws;
 use crate::share::compute_writer_spacing;
 use crate::stream::BatchStream;
@@ -52,7 +53,7 @@ pub struct ProducerOutput<Reply> {
     /// The batches that are still queued for these would take bandwidth from the new leader's.
     pub former_leaders: Vec<ValidatorIndex>,
     /// To be stored before `messages` leave, for the `ProducerConfig` of this writer's next process.
-    pub covering_clocks: Option<Vec<CoveringClock>>,
+    pub commit_times: Option<Vec<CommitTime>>,
 }
 
 impl<Reply> Default for ProducerOutput<Reply> {
@@ -63,7 +64,7 @@ impl<Reply> Default for ProducerOutput<Reply> {
             messages: Vec::new(),
             seal_jobs: Vec::new(),
             former_leaders: Vec::new(),
-            covering_clocks: None,
+            commit_times: None,
         }
     }
 }
@@ -74,8 +75,8 @@ pub struct ProducerConfig {
     /// Random, so that no other process has the same fence.
     pub nonce: Digest,
     pub block_interval: Duration,
-    /// The last `ProducerOutput::covering_clocks` of this writer's earlier process.
-    pub covering_clocks: Vec<CoveringClock>,
+    /// The last `ProducerOutput::commit_times` of this writer's earlier process, with their ages at the start of this one.
+    pub commit_times: Vec<CommitTime>,
 }
 
 pub struct Producer<Reply> {
@@ -88,12 +89,8 @@ pub struct Producer<Reply> {
     monitor: LeaderMonitor,
     deferral: ReportDeferral,
     poller: ProgressPoller,
-    beacon: BeaconDuties,
+    beacon: BeaconSubmitter,
     return_detector: ClockReturnDetector,
-    /// The `request_id` of each operator's last unanswered `HeightRequest`.
-    height_requests: BTreeMap<OperatorIndex, u64>,
-    /// `None` in a gateway, which stops with its network.
-    deferred_replies: Option<DeferredHeightReplies>,
     last_commit_time: Duration,
     counters: ClientCounters,
     output: ProducerOutput<Reply>,
@@ -101,7 +98,7 @@ pub struct Producer<Reply> {
 
 impl<Reply> Producer<Reply> {
     pub fn new(config: ProducerConfig, light_client: LightClient, now: Now) -> Self {
-        let ProducerConfig { producer, signer, nonce, block_interval, covering_clocks } = config;
+        let ProducerConfig { producer, signer, nonce, block_interval, commit_times } = config;
         let committee = light_client.get_chain().get_committee().clone();
         let generation = light_client.get_chain().get_cursor(producer).next.generation;
         let spacing = compute_writer_spacing(producer, block_interval);
@@ -112,10 +109,12 @@ impl<Reply> Producer<Reply> {
             batcher: Batcher::new(block_interval, spacing, &committee),
             delivery: Delivery::default(),
             monitor: LeaderMonitor::new(committee.clone(), block_interval, spacing),
-            beacon: BeaconDuties::new(committee.clone(), producer, nonce, covering_clocks),
+            beacon: BeaconSubmitter::new(
+                committee.clone(),
+                producer,
+                CutoffCollector::new(producer, now.elapsed, commit_times),
+            ),
             return_detector: ClockReturnDetector::default(),
-            height_requests: BTreeMap::new(),
-            deferred_replies: None,
             committee,
             producer,
             light_client,
@@ -127,15 +126,10 @@ impl<Reply> Producer<Reply> {
         state
     }
 
-    /// For a writer that can outlive a restore. It answers a `HeightRequest` only after the commit of its next batch.
-    pub fn defer_height_replies(&mut self) {
-        self.deferred_replies.get_or_insert_default();
-    }
-
     /// Takes the batches that are due from `queue`, and returns all effects since the last call.
     pub fn poll_output(&mut self, now: Now, queue: &mut impl QueueAccess<Reply>) -> ProducerOutput<Reply> {
-        let (ledger, signer) = (self.light_client.get_chain().get_ledger(), self.stream.get_signer());
-        self.beacon.update_readings(now, ledger, signer, &mut self.output.messages);
+        let (ledger, phase) = (self.light_client.get_chain().get_ledger(), self.stream.get_phase());
+        self.beacon.request_cutoffs(now, ledger, phase == ProducerPhase::Active, &mut self.output.messages);
         // Another writer may already have done what an empty batch would.
         if self.compute_empty_batch_delay(now) == Some(Duration::ZERO) {
             self.verify_deferred_report(now);
@@ -163,7 +157,6 @@ impl<Reply> Producer<Reply> {
         self.advance_monitor(now);
         self.update_transfer_notice(now);
         self.update_standby(now);
-        self.answer_height_requests();
         let conditions = self.stream.is_window_open().then(|| SealConditions {
             now: now.elapsed,
             block_interval: self.monitor.get_block_interval(),
@@ -173,26 +166,8 @@ impl<Reply> Producer<Reply> {
         let queue = &mut *queue.lock_queue();
         self.batcher.start_seal_jobs(conditions, queue, &mut self.output.seal_jobs);
         self.beacon.update_gate(now, self.light_client.get_chain().get_ledger(), &mut queue.gate);
-        self.output.covering_clocks = self.beacon.readings.take_covering_clocks();
+        self.output.commit_times = self.beacon.cutoffs.take_commit_times();
         std::mem::take(&mut self.output)
-    }
-
-    /// Before the fence is committed, the chain may lack draws of this writer's earlier process.
-    fn answer_height_requests(&mut self) {
-        if self.stream.get_phase() != ProducerPhase::Active {
-            return;
-        }
-        let (chain, process_nonce) =
-            (self.light_client.get_chain(), self.beacon.readings.get_process_nonce());
-        while let Some((operator, request_id)) = self.height_requests.pop_first() {
-            let anchor = ReadingAnchor { block_hash: chain.get_hash(), process_nonce };
-            let message = Message::HeightReply { request_id, height: chain.get_height(), anchor };
-            let reply = Envelope { recipients: vec![Peer::Operator(operator)], message };
-            match &mut self.deferred_replies {
-                Some(deferred) => deferred.insert_reply(operator, reply, self.stream.get_next_sequence()),
-                None => self.output.messages.push(reply),
-            }
-        }
     }
 
     /// Reopens the rounds of a clock step beyond `confirmed_ms`, once the clock has returned and the operators have
@@ -200,15 +175,13 @@ impl<Reply> Producer<Reply> {
     pub fn reopen_rounds(&mut self, now: Now, confirmed_ms: u64, queue: &mut impl QueueAccess<Reply>) {
         let ledger = self.light_client.get_chain().get_ledger();
         let return_ms = self.return_detector.detect_return(ledger.get_policy(), now.unix_ms, confirmed_ms);
-        if let request_id @ Some(_) = self.return_detector.poll_report_request(now.elapsed) {
-            // An empty list stores nothing, and its reply has the operator's published round.
-            let list = ReadingList { producer: self.producer, request_id, ..ReadingList::default() };
-            self.output.messages.push(build_operator_envelope(Message::Readings(list)));
+        if let Some(send_time_us) = self.return_detector.poll_report_request(now.elapsed) {
+            // It stores nothing, and its reply has the operator's `max_due_round`.
+            let request = CutoffRequest { producer: self.producer, send_time_us, queries: Vec::new() };
+            self.output.messages.push(build_operator_envelope(Message::CutoffRequest(request)));
         }
         let Some(confirmed_ms) = return_ms else { return };
-        let Some(margin_round) = ledger.get_policy().get_margin_round(confirmed_ms) else { return };
         self.beacon.clock.limit_round(ledger.get_due_round(confirmed_ms));
-        self.beacon.readings.limit_round(margin_round);
         queue.lock_queue().gate = DrawGate::new(ledger, confirmed_ms);
     }
 
@@ -255,7 +228,7 @@ impl<Reply> Producer<Reply> {
             leader: self.light_client.get_leader(),
             counters: self.counters,
             round_rescan_count: self.beacon.round_rescan_count,
-            required_payload_height: self.beacon.readings.get_required_payload_height(),
+            required_payload_height: self.beacon.cutoffs.get_required_payload_height(),
         }
     }
 
@@ -332,16 +305,10 @@ impl<Reply> Producer<Reply> {
             {
                 self.beacon.insert_attestation(now, attestation);
             }
-            (Peer::Operator(sender), Message::HeightRequest { request_id }) => {
-                self.height_requests.insert(sender, request_id);
-            }
-            (Peer::Operator(sender), Message::Readings(list)) => {
-                let ledger = self.light_client.get_chain().get_ledger();
-                if let Some(request_id) = list.request_id {
-                    let round = list.published_round.map_or(Round(0), |published| published.round);
-                    self.return_detector.record_report(ledger.get_policy(), sender, request_id, round);
-                }
-                self.beacon.readings.record_reply(now.elapsed, now.unix_ms, ledger, sender, list);
+            (Peer::Operator(sender), Message::CutoffReply(reply)) => {
+                let policy = self.get_ledger().get_policy();
+                self.return_detector.record_report(policy, sender, reply.send_time_us, reply.max_due_round);
+                self.beacon.cutoffs.record_reply(now.elapsed, sender, reply);
             }
             _ => {}
         }
@@ -517,7 +484,7 @@ impl<Reply> Producer<Reply> {
 
     /// `rounds` must include the batches at the status's `required_payload_height`.
     pub fn set_batch_rounds(&mut self, rounds: BatchRounds) {
-        self.beacon.readings.set_batch_rounds(rounds);
+        self.beacon.cutoffs.set_batch_rounds(&rounds);
     }
 
     /// Call when an operator connects: it stores no closure, so it has to learn which on-demand rounds are closed.

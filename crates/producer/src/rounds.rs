@@ -5,16 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use wildgate_beacon::{
-    BeaconLedger, DrawGate, DrawReadings, HeaderClock, MAX_GRACE_MS, RoundClaim, RoundPolicy,
+    BeaconLedger, CutoffCollector, DrawGate, HeaderClock, MAX_GRACE_MS, RoundClaim, RoundPolicy,
 };
 use wildgate_consensus::{Envelope, Now};
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{
-    BatchHeader, BeaconAttestation, Block, CommittedSegment, Committee, CoveringClock, Digest, DrawNotice,
-    Message, OperatorIndex, Peer, ProducerId, Reservation, Round, ValidatorIndex,
+    BatchHeader, BeaconAttestation, Block, CommittedSegment, Committee, DrawNotice, Message, OperatorIndex,
+    Peer, ProducerId, Reservation, Round, ValidatorIndex,
 };
 
-use crate::HeaderSigner;
 use crate::entries::EntryQueue;
 
 /// The time between two searches for rounds to request and to submit.
@@ -25,12 +24,12 @@ const MAX_DRAW_ROUND_COUNT: usize = 1 << 16;
 /// On demand, any writer closes the round of a saved draw after this time, because its own may have stopped.
 const CLOSURE_TIMEOUT: Duration = Duration::from_millis(MAX_GRACE_MS + 1_000);
 
-pub(crate) struct BeaconDuties {
+pub(crate) struct BeaconSubmitter {
     committee: Arc<Committee>,
     policy: RoundPolicy,
     producer: ProducerId,
     pub clock: HeaderClock,
-    pub readings: DrawReadings,
+    pub cutoffs: CutoffCollector,
     entries: EntryQueue,
     /// The uncommitted rounds that draws name.
     draw_rounds: BTreeSet<Round>,
@@ -66,18 +65,13 @@ pub(crate) fn build_operator_envelope(message: Message) -> Envelope {
     }
 }
 
-impl BeaconDuties {
-    pub fn new(
-        committee: Arc<Committee>,
-        producer: ProducerId,
-        nonce: Digest,
-        covering_clocks: Vec<CoveringClock>,
-    ) -> Self {
+impl BeaconSubmitter {
+    pub fn new(committee: Arc<Committee>, producer: ProducerId, cutoffs: CutoffCollector) -> Self {
         Self {
             policy: RoundPolicy::new(&committee),
             producer,
             clock: HeaderClock::new(&committee, producer),
-            readings: DrawReadings::new(committee.clone(), producer, nonce, covering_clocks),
+            cutoffs,
             entries: EntryQueue::new(committee.clone(), producer),
             committee,
             draw_rounds: BTreeSet::new(),
@@ -194,22 +188,22 @@ impl BeaconDuties {
             gate.get_closure_delay_ms().map(|delay_ms| now.elapsed + Duration::from_millis(delay_ms));
     }
 
-    /// Must follow each commit at once, since the time of a reading decides whether a draw is late.
-    pub fn update_readings(
+    /// Must follow each commit at once, since the commit's time decides whether a draw is late.
+    pub fn request_cutoffs(
         &mut self,
         now: Now,
         ledger: &BeaconLedger,
-        signer: &HeaderSigner,
+        is_active: bool,
         messages: &mut Vec<Envelope>,
     ) {
-        let lists = self.readings.update_readings(now.elapsed, now.unix_ms, ledger, &signer.sign_hash);
-        messages.extend(lists.into_iter().map(|list| build_operator_envelope(Message::Readings(list))));
+        let requests = self.cutoffs.poll_requests(now.elapsed, now.unix_ms, ledger, is_active);
+        messages.extend(requests.into_iter().map(Message::CutoffRequest).map(build_operator_envelope));
     }
 
     /// Whether an entry or a draw needs a header now, even without records.
     pub fn is_header_needed(&self, ledger: &BeaconLedger) -> bool {
         self.entries.has_ready_entry()
-            || self.readings.has_ready_cutoff()
+            || self.cutoffs.has_ready_cutoff()
             || self.reservation.grace_ms > 0
             || self.clock.is_closure_needed(ledger, self.releasable_round)
     }
@@ -240,8 +234,7 @@ impl BeaconDuties {
             return is_needed.then_some(DrawNotice::Reservation(reservation));
         }
         // A fence is replaced if an earlier process's is committed first.
-        let cutoffs =
-            if header.number.sequence == 0 { Vec::new() } else { self.readings.take_cutoffs(ledger) };
+        let cutoffs = if header.number.sequence == 0 { Vec::new() } else { self.cutoffs.take_cutoffs() };
         ledger.has_uncovered_draw().then_some(DrawNotice::Cutoffs(cutoffs))
     }
 
@@ -317,23 +310,27 @@ impl BeaconDuties {
 
 #[cfg(test)]
 mod tests {
-    use wildgate_types::{Parameters, generate_genesis};
+    use wildgate_types::{Digest, Parameters, generate_genesis};
 
     use super::*;
 
     /// Round `r` is due at `3_000 * (r - 1)` ms.
-    fn create_duties() -> (BeaconDuties, BeaconLedger) {
+    fn create_submitter() -> (BeaconSubmitter, BeaconLedger) {
         let genesis = generate_genesis(1, Digest::default(), Parameters::new(4, 0), 4, 1);
         let committee = Arc::new(Committee::new(genesis).unwrap());
         (
-            BeaconDuties::new(committee.clone(), ProducerId(0), Digest::default(), Vec::new()),
+            BeaconSubmitter::new(
+                committee.clone(),
+                ProducerId(0),
+                CutoffCollector::new(ProducerId(0), Duration::ZERO, Vec::new()),
+            ),
             BeaconLedger::new(&committee),
         )
     }
 
-    fn list_requests(duties: &mut BeaconDuties, ledger: &BeaconLedger, unix_ms: u64) -> Vec<u64> {
+    fn list_requests(submitter: &mut BeaconSubmitter, ledger: &BeaconLedger, unix_ms: u64) -> Vec<u64> {
         let mut messages = Vec::new();
-        duties.handle_timer(
+        submitter.handle_timer(
             Now { elapsed: Duration::from_millis(unix_ms), unix_ms },
             ledger,
             true,
@@ -348,37 +345,37 @@ mod tests {
 
     #[test]
     fn requests_a_round_only_once_it_is_overdue_and_then_twice_a_second() {
-        let (mut duties, ledger) = create_duties();
+        let (mut submitter, ledger) = create_submitter();
         let requests =
-            [3_500, 3_750, 4_000, 4_250].map(|unix_ms| list_requests(&mut duties, &ledger, unix_ms));
+            [3_500, 3_750, 4_000, 4_250].map(|unix_ms| list_requests(&mut submitter, &ledger, unix_ms));
         assert_eq!(requests, [vec![1], vec![2], vec![], vec![2]]);
     }
 
     #[test]
     fn requests_old_rounds_only_for_draws() {
-        let (mut duties, ledger) = create_duties();
-        [5, 7, 5_000].into_iter().for_each(|round| duties.insert_draw_round(&ledger, Round(round)));
-        assert_eq!(list_requests(&mut duties, &ledger, 3_001_000), [1_001, 5, 7]);
+        let (mut submitter, ledger) = create_submitter();
+        [5, 7, 5_000].into_iter().for_each(|round| submitter.insert_draw_round(&ledger, Round(round)));
+        assert_eq!(list_requests(&mut submitter, &ledger, 3_001_000), [1_001, 5, 7]);
     }
 
     #[test]
     fn asks_for_a_rescan_once_a_dropped_round_is_due_and_has_room() {
-        let ((mut duties, ledger), round_count) = (create_duties(), MAX_DRAW_ROUND_COUNT as u64 + 1);
-        (1..=round_count).for_each(|round| duties.insert_draw_round(&ledger, Round(round)));
-        let count_rescans = |duties: &mut BeaconDuties, offset_ms| {
-            list_requests(duties, &ledger, 3_000 * round_count + offset_ms);
-            duties.round_rescan_count
+        let ((mut submitter, ledger), round_count) = (create_submitter(), MAX_DRAW_ROUND_COUNT as u64 + 1);
+        (1..=round_count).for_each(|round| submitter.insert_draw_round(&ledger, Round(round)));
+        let count_rescans = |submitter: &mut BeaconSubmitter, offset_ms| {
+            list_requests(submitter, &ledger, 3_000 * round_count + offset_ms);
+            submitter.round_rescan_count
         };
-        assert_eq!(count_rescans(&mut duties, 0_u64), 0);
-        duties.draw_rounds.retain(|round| round.0 % 2 == 0);
-        assert_eq!([1_000, 2_000].map(|offset_ms| count_rescans(&mut duties, offset_ms)), [1, 1]);
+        assert_eq!(count_rescans(&mut submitter, 0_u64), 0);
+        submitter.draw_rounds.retain(|round| round.0 % 2 == 0);
+        assert_eq!([1_000, 2_000].map(|offset_ms| count_rescans(&mut submitter, offset_ms)), [1, 1]);
     }
 
     #[test]
     fn requests_all_pending_rounds_in_turn() {
-        let (mut duties, ledger) = create_duties();
-        (1..=20).for_each(|round| duties.insert_draw_round(&ledger, Round(round)));
-        assert_eq!(list_requests(&mut duties, &ledger, 3_001_000)[1..], Vec::from_iter(1..=16));
-        assert_eq!(list_requests(&mut duties, &ledger, 3_001_500)[1..6], [17, 18, 19, 20, 1]);
+        let (mut submitter, ledger) = create_submitter();
+        (1..=20).for_each(|round| submitter.insert_draw_round(&ledger, Round(round)));
+        assert_eq!(list_requests(&mut submitter, &ledger, 3_001_000)[1..], Vec::from_iter(1..=16));
+        assert_eq!(list_requests(&mut submitter, &ledger, 3_001_500)[1..6], [17, 18, 19, 20, 1]);
     }
 }

@@ -18,7 +18,7 @@ use crate::deadline::PendingBatch;
 
 /// A writer's keys.
 pub struct HeaderSigner {
-    /// Signs the hash of a batch header or of a clock reading.
+    /// Signs the hash of a batch header.
     pub sign_hash: Box<dyn Fn(&Digest) -> Ed25519Signature + Send>,
     /// By validator.
     pub mac_keys: Vec<WriterMacKey>,
@@ -84,16 +84,8 @@ impl<Attachment> BatchStream<Attachment> {
         Self { committee, producer, signer, nonce, phase, next_number, previous: nonce, in_flight }
     }
 
-    pub fn get_signer(&self) -> &HeaderSigner {
-        &self.signer
-    }
-
     pub fn get_phase(&self) -> ProducerPhase {
         self.phase
-    }
-
-    pub fn get_next_sequence(&self) -> u64 {
-        self.next_number.sequence
     }
 
     pub fn list_in_flight(&self) -> impl Iterator<Item = &InFlightBatch<Attachment>> {

@@ -18,7 +18,7 @@ mod scenario;
 mod scheme;
 mod throttle;
 
-pub use checkers::{Failure, Invariant, RequestTimes, ServiceBounds, ServiceReport};
+pub use checkers::{DrawCounts, Failure, Invariant, RequestTimes, ServiceBounds, ServiceReport};
 pub use cluster::{Cluster, ClusterConfig, CrashPoint, LoadShape, LocalDelay};
 pub use costs::{CostTable, Operation};
 pub use disk::DiskFault;

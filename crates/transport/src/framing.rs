@@ -8,7 +8,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use snow::StatelessTransportState;
-use wildgate_types::limits::{MAX_BATCH_PAYLOAD_BYTES, MAX_EARLY_ROUND_COUNT, MAX_FORCED_OUTCOME_BYTES};
+use wildgate_types::limits::{
+    MAX_BATCH_PAYLOAD_BYTES, MAX_CUTOFF_QUERY_COUNT, MAX_FORCED_OUTCOME_BYTES, MAX_QUERY_RANGE_COUNT,
+    MAX_SIGNED_RANGE_COUNT,
+};
 use wildgate_types::{Committee, Message, Peer, compute_shard_size, count_distinct_shards};
 
 use crate::error::ConnectionError;
@@ -21,11 +24,15 @@ const FRAME_PREFIX_BYTES: usize = size_of::<u32>();
 pub(crate) const CLOSE_FRAME: [u8; FRAME_PREFIX_BYTES] = 0_u32.to_le_bytes();
 const CHUNK_PREFIX_BYTES: usize = size_of::<u16>();
 
-/// Operators send and receive only single signatures, apart from their traffic with producers.
+/// Operators and validators exchange only single signatures.
 const MAX_OPERATOR_FRAME_BYTES: usize = 1 << 10;
-/// A full `ReadingList`.
-const MAX_READING_FRAME_BYTES: usize = MAX_EARLY_ROUND_COUNT * size_of::<wildgate_types::EarlyRound>()
-    + wildgate_types::limits::MAX_READING_COUNT * size_of::<wildgate_types::SignedReading>();
+const ROUND_RANGE_BYTES: usize = size_of::<wildgate_types::RoundRange>();
+/// A full `CutoffRequest`, which is larger than its reply.
+const MAX_CUTOFF_FRAME_BYTES: usize = MAX_CUTOFF_QUERY_COUNT
+    * (size_of::<wildgate_types::CutoffQuery>() + MAX_QUERY_RANGE_COUNT * ROUND_RANGE_BYTES);
+/// A full `Message::SignedRounds`.
+const MAX_SIGNED_ROUNDS_FRAME_BYTES: usize =
+    MAX_SIGNED_RANGE_COUNT * ROUND_RANGE_BYTES + MAX_OPERATOR_FRAME_BYTES;
 /// The largest shard, which is a whole payload under full replication, or a segment. `OversizedFrames` can raise it.
 const MAX_VALIDATOR_FRAME_BYTES: usize = 2 * MAX_BATCH_PAYLOAD_BYTES;
 /// A batch's header and the length prefixes of its shards.
@@ -45,8 +52,9 @@ pub(crate) fn compute_frame_limit(committee: &Committee, sender: Peer, receiver:
             u32::MAX as usize
         }
         (Peer::Producer(_), Peer::Operator(_)) | (Peer::Operator(_), Peer::Producer(_)) => {
-            MAX_READING_FRAME_BYTES
+            MAX_CUTOFF_FRAME_BYTES
         }
+        (Peer::Operator(_), Peer::Operator(_)) => MAX_SIGNED_ROUNDS_FRAME_BYTES,
         _ => MAX_OPERATOR_FRAME_BYTES,
     }
 }

@@ -105,7 +105,6 @@ pub enum Domain {
     Schedule,
     Draw,
     WriterMacKey,
-    Reading,
 }
 
 /// SHA-256 of the concatenation of `parts`.

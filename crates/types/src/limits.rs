@@ -17,10 +17,12 @@ pub const MAX_BATCH_RECORD_COUNT: u32 = 1 << 20;
 pub const MAX_BATCH_BEACON_ENTRY_COUNT: usize = 16;
 /// The cutoffs in one header.
 pub const MAX_CUTOFF_COUNT: usize = 256;
-/// The clock readings in one list between a writer and an operator. There is at most one per round.
-pub const MAX_READING_COUNT: usize = 1_024;
-/// The entries of an operator's list of early rounds: 4,096 for leaks, and 1,024 more for drifts.
-pub const MAX_EARLY_ROUND_COUNT: usize = 4_096 + 1_024;
+/// The blocks in one `CutoffRequest`.
+pub const MAX_CUTOFF_QUERY_COUNT: usize = 256;
+/// The ranges of rounds in one `CutoffQuery`.
+pub const MAX_QUERY_RANGE_COUNT: usize = 16;
+/// The ranges in an operator's set of signed rounds: 4,096 for leaks, and 1,024 more.
+pub const MAX_SIGNED_RANGE_COUNT: usize = 4_096 + 1_024;
 /// The encoded size of a header's forced outcomes, which every validator receives and stores.
 pub const MAX_FORCED_OUTCOME_BYTES: usize = 256 << 10;
 

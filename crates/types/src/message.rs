@@ -5,10 +5,13 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::decode_bounded_list;
-use crate::limits::{MAX_BATCH_BEACON_ENTRY_COUNT, MAX_BLOCK_BATCH_COUNT, MAX_SHARD_REQUEST_HEIGHT_COUNT};
+use crate::limits::{
+    MAX_BATCH_BEACON_ENTRY_COUNT, MAX_BLOCK_BATCH_COUNT, MAX_SHARD_REQUEST_HEIGHT_COUNT,
+    MAX_SIGNED_RANGE_COUNT,
+};
 use crate::{
     Batch, BeaconAttestation, BeaconEntry, Blob, Block, BlsSignature, CommittedSegment, Committee,
-    EarlyRound, Height, QuorumCertificate, Rank, ReadingAnchor, ReadingList, Round, Shard,
+    CutoffReply, CutoffRequest, Height, QuorumCertificate, Rank, Round, RoundRange, Shard,
     TimeoutCertificate, View, VoteData,
 };
 
@@ -107,8 +110,8 @@ pub enum Message {
     PreviewVerified {
         round: Round,
     },
-    /// From a producer to the operators, each of which stores them and replies with all that it has.
-    Readings(ReadingList),
+    /// From a producer to the operators, after the commit of draws.
+    CutoffRequest(CutoffRequest),
     /// From a producer to the validators: a turn has ended during a transfer, so the next ones must last `timeout_ms`.
     /// It expires unless the producer repeats it. A `timeout_ms` of 0 withdraws it.
     TransferNotice {
@@ -118,32 +121,15 @@ pub enum Message {
     BacklogNotice {
         backlog_bytes: u32,
     },
-    /// Between operators: rounds that are public before their due times, for the recipient's replies to writers.
-    EarlyRound(EarlyRound),
-    /// The reply to `EarlyRound`, once the sender has stored it durably.
-    EarlyRoundAck {
-        round: Round,
-        /// Whether `round` is not due, and the sender's clock is so far ahead that it signs every round up to it.
-        is_clock_ahead: bool,
-    },
-    /// Between operators: the sender withdraws each earlier `is_clock_ahead`.
-    DriftEnd,
-    /// From an operator to a producer, which replies once its fence is committed.
-    HeightRequest {
-        request_id: u64,
-    },
-    /// The last block whose commit the producer has verified.
-    HeightReply {
-        request_id: u64,
-        height: Height,
-        anchor: ReadingAnchor,
-    },
-    /// Replaces `PartialSignature` for a round that the sender leaks after the commit at `saved_height`.
-    LeakedPartialSignature {
-        round: Round,
-        signature: BlsSignature,
-        saved_height: Height,
-    },
+    CutoffReply(CutoffReply),
+    /// From an operator that has lost its file to the other two.
+    SignedRoundsRequest,
+    /// The reply to `SignedRoundsRequest`: every round that the sender may have signed.
+    SignedRounds(#[borsh(deserialize_with = "decode_signed_rounds")] Vec<RoundRange>),
+}
+
+fn decode_signed_rounds(reader: &mut impl io::Read) -> io::Result<Vec<RoundRange>> {
+    decode_bounded_list(reader, MAX_SIGNED_RANGE_COUNT, RoundRange::deserialize_reader)
 }
 
 fn decode_entries(reader: &mut impl io::Read) -> io::Result<Vec<BeaconEntry>> {

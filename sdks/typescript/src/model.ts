@@ -32,7 +32,13 @@ export interface Receipt {
   height: number;
 }
 
-export type Draw = { position: number; round: number; late: boolean; forced: boolean } & (
+export type Draw = {
+  position: number;
+  round: number;
+  late: boolean;
+  late_unproven?: boolean;
+  forced: boolean;
+} & (
   | { status: "pending"; outcome: null; beacon_height: null }
   | { status: "ready"; outcome: Integer[]; beacon_height: number }
 );

@@ -40,3 +40,11 @@ def set_clock_offset(offset_path, offset_s):
     partial_path = offset_path.with_suffix(".new")
     partial_path.write_text(f"{offset_s:+d}\n")
     partial_path.replace(offset_path)
+
+
+def advance_clock(network, offset_path, offset_s):
+    """Raises the offset from 0 in steps that are small enough for a running operator to follow them at once."""
+    for step_offset_s in [*range(14, offset_s, 14), offset_s]:
+        set_clock_offset(offset_path, step_offset_s)
+        for index in range(3):
+            network.call_node("/health", role="operators", index=index)

@@ -150,7 +150,7 @@ fn withholding_a_round_at_any_height_never_changes_the_value_of_a_draw() {
                 value: (height >= entry_height + LAG).then(|| compute_value(draw_round)),
                 beacon_height: (height >= entry_height).then_some(Height(entry_height)),
                 is_late: height >= entry_height && entry_height <= draw_height,
-                forced_outcome: None,
+                ..DrawState::default()
             };
             assert_eq!(chain.get_draw_state(draw_round, draw_height), expected);
             assert_eq!(chain.0.get_published_round(Round(draw_round)).is_some(), expected.value.is_some());

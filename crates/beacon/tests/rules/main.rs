@@ -3,7 +3,6 @@
 mod clock_return;
 mod drand;
 mod draw_gate;
-mod draw_readings;
 mod draws;
 mod entries;
 mod fixture;

@@ -106,6 +106,10 @@ fn describe_retry(error: wildgate_sdk::Error) -> anyhow::Error {
 fn format_draw(draw: &Draw) -> String {
     let values: Vec<_> = draw.outcome.iter().flatten().map(i64::to_string).collect();
     let forced = if draw.forced { ", forced" } else { "" };
-    let late = if draw.late { ", saved late" } else { "" };
+    let late = match (draw.late, draw.late_unproven) {
+        (true, _) => ", saved late",
+        (false, true) => ", not proven timely",
+        (false, false) => "",
+    };
     format!("{} (position {}, round {}{late}{forced})", values.join(" "), draw.position, draw.round)
 }

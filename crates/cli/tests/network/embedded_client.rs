@@ -1,18 +1,14 @@
 //! The client crate inside an app, with no gateway in between.
 
-use std::net::TcpListener;
-use std::time::Duration;
-
 use serde_json::json;
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 use wildgate_client::{
-    ChainEvent, ChainObserver, Client, ClientConfig, Follower, ProducerPhase, Record, Request, WriteError,
+    ChainEvent, ChainObserver, Client, ClientConfig, Follower, Record, Request, WriteError,
 };
 use wildgate_control::{DataDir, KeyFile};
 use wildgate_payload::decode_batch;
-use wildgate_transport::{Transport, TransportEvent};
-use wildgate_types::{Committee, Message, OperatorIndex, Peer, Position, ProducerId};
+use wildgate_types::{Committee, Peer, Position, ProducerId};
 
 use crate::harness::{TIMEOUT, TestNetwork, wait_until};
 use crate::writes::{build_bet_body, post_body};
@@ -121,48 +117,4 @@ fn embedded_client_hangs_after_runtime_shutdown() {
         async { tokio::time::timeout(TIMEOUT, client.submit_request(create_request(None))).await };
     let result = Runtime::new().unwrap().block_on(submission);
     assert!(matches!(result, Ok(Err(WriteError::Stopped { .. }))), "{result:?}");
-}
-
-#[test]
-fn embedded_client_answers_a_height_request_only_after_its_next_write() {
-    let network = TestNetwork::start(&["--validators", "4", "--beacon-mode", "on_demand"]);
-    let data_dir = DataDir::new(network.get_data_dir()).unwrap();
-    let read_keys = |peer| KeyFile::read_from(&data_dir.get_key_path(peer)).unwrap().keys;
-    // The test plays this operator, for this client only.
-    let (operator, producer) = (Peer::Operator(OperatorIndex(0)), ProducerId(1));
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let mut addresses = network.read_descriptor().build_address_book();
-    addresses.operators[0].peer = listener.local_addr().unwrap().to_string();
-    let (keys, tuning) = (read_keys(Peer::Producer(producer)), network.get_state().tuning);
-    let config = ClientConfig { producer, keys, addresses: addresses.clone(), tuning };
-    // Without addresses, it replaces no connection of the real operator.
-    (addresses.validators, addresses.operators) = (Vec::new(), Vec::new());
-    let exchange = async {
-        let ((_sender, faults), committee) =
-            (watch::channel(Default::default()), read_committee(&network).into());
-        let (transport, mut events) =
-            Transport::start(committee, operator, &read_keys(operator), addresses, Some(listener), faults)
-                .unwrap();
-        let client =
-            Client::start(config, Follower::new(read_committee(&network).into()), Box::new(|_| {})).unwrap();
-        let reply = tokio::spawn(async move {
-            loop {
-                match events.recv().await.unwrap() {
-                    TransportEvent::Connected(peer @ Peer::Producer(_)) => {
-                        transport.send(peer, &Message::HeightRequest { request_id: 1 });
-                    }
-                    TransportEvent::Message(_, Message::HeightReply { .. }) => return,
-                    _ => {}
-                }
-            }
-        });
-        client.watch_status().wait_for(|status| status.phase == ProducerPhase::Active).await.unwrap();
-        tokio::time::sleep(Duration::from_secs(2)).await;
-        assert!(!reply.is_finished(), "the client sent its HeightReply before any write");
-        while !reply.is_finished() {
-            client.submit_request(create_request(None)).await.unwrap();
-        }
-        reply.await.unwrap();
-    };
-    Runtime::new().unwrap().block_on(async { tokio::time::timeout(TIMEOUT, exchange).await.unwrap() });
 }

@@ -1,5 +1,8 @@
 //! A draw's `late` flag does not depend on whether a leader commits the last header of a gateway that is lost.
 
+use std::fs;
+use std::path::PathBuf;
+
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -8,7 +11,11 @@ use crate::draws::{
     PERIODIC_SCENARIO, audit_draws, build_draw, get_next_draw_round, post_draw, resolve_draw,
     wait_for_operator_round,
 };
-use crate::harness::{TestNetwork, get_json, send_signal, wait_until};
+use crate::harness::{TestNetwork, send_signal, wait_until};
+
+fn get_log_path(network: &TestNetwork, operator_index: usize) -> PathBuf {
+    network.get_data_dir().join(format!("operators/{operator_index}/signed-rounds.jsonl"))
+}
 
 /// Saves a timely draw through `gateway_index`, and stops all validators and that gateway before the draw has a
 /// cutoff in the chain. Returns once its round is public, with the answer and the ids of the validators' faults.
@@ -18,8 +25,9 @@ fn lose_covering_header(network: &TestNetwork, gateway_index: usize, disk: &str)
         network.start_fault(json!({"type": "delay", "validators": [0, 1, 2, 3], "delay": "300ms"}));
     let round = get_next_draw_round(network) + 12;
     let answer = post_draw(network, gateway_index, "", &build_draw("a", round));
-    wait_until("the operators have stored the reading", || {
-        (0..3).all(|index| network.get_data_dir().join(format!("operators/{index}/readings.json")).exists())
+    wait_until("the operators have stored the commit", || {
+        let has_commit = |text: String| text.contains("block_hash");
+        (0..3).all(|index| fs::read_to_string(get_log_path(network, index)).is_ok_and(has_commit))
     });
     let crash_id = network.start_fault(json!({"type": "crash", "validators": [0, 1, 2, 3]}));
     network.start_fault(json!({"type": "gateway_crash", "gateways": [gateway_index], "disk": disk}));
@@ -48,7 +56,7 @@ fn a_timely_draw_is_not_late_although_all_processes_restart_and_the_gateway_and_
     let network = TestNetwork::start_scenario(PERIODIC_SCENARIO);
     let (answer, _) = lose_covering_header(&network, 0, "wipe");
     network.run_successfully(&["down"]);
-    std::fs::write(network.get_data_dir().join("operators/0/readings.json"), "damaged").unwrap();
+    fs::write(get_log_path(&network, 0), "damaged").unwrap();
     network.run_successfully(&["up", "--detach"]);
     expect_timely_draw(&network, answer);
 }
@@ -97,19 +105,12 @@ fn a_draw_is_late_while_two_drifting_operators_have_published_its_round() {
 #[test]
 fn operators_remember_their_highest_round_across_a_restart_with_an_earlier_clock() {
     let network = TestNetwork::start_scenario(PERIODIC_SCENARIO);
-    let fault_id =
-        network.start_fault(json!({"type": "beacon_drift", "operators": [0, 1], "offset": "-600s"}));
-    wait_for_operator_round(&network, 500);
-    let round = get_json(&format!("{}/public/500", network.read_descriptor().operators[0].url));
-    network.end_fault(fault_id);
-    let paths = [0, 1].map(|index| network.get_data_dir().join(format!("operators/{index}/round.json")));
-    wait_until("the operators have stored a round", || paths.iter().all(|path| path.exists()));
+    wait_for_operator_round(&network, 2);
     network.run_successfully(&["down"]);
-    // These are the files that a clock at round 500 would have left.
-    for path in paths {
-        let mut file: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-        file["published"] = json!({"round": 500, "group_signature": round["signature"]});
-        std::fs::write(path, file.to_string()).unwrap();
+    // A clock at round 500 would have left this entry.
+    let entry = json!({"rounds": {"range": {"first": 1, "last": 500}, "time_us": 1}});
+    for path in [0, 1].map(|index| get_log_path(&network, index)) {
+        fs::write(&path, format!("{}{entry}\n", fs::read_to_string(&path).unwrap())).unwrap();
     }
     network.run_successfully(&["up", "--detach"]);
     assert_eq!(wait_for_draw(&network, &submit_timely_draw(&network))["late"], true);

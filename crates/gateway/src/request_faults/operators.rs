@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use wildgate_api::CONTROL_TOKEN_HEADER;
-use wildgate_node::{NodeConfig, ROUND_SELECTION_PATH, RoundSelection};
-use wildgate_types::Height;
+use wildgate_node::{DrawCommit, NodeConfig, ROUND_SELECTION_PATH, RoundSelection};
 
 use super::selection::Selection;
 
@@ -33,15 +32,11 @@ impl OperatorClient {
     }
 
     /// Returns once every operator applies the fault to the rounds, or has failed to answer.
-    pub async fn send_selection(&self, selection: &Selection, saved_height: Option<Height>) {
+    pub async fn send_selection(&self, selection: &Selection, commit: Option<DrawCommit>) {
         if selection.rounds.is_empty() {
             return;
         }
-        let body = RoundSelection {
-            fault_id: selection.fault_id,
-            rounds: selection.rounds.clone(),
-            saved_height: saved_height.unwrap_or_default(),
-        };
+        let body = RoundSelection { fault_id: selection.fault_id, rounds: selection.rounds.clone(), commit };
         let send_request = async |url: &String| {
             let mut request = self.http.post(url).header(CONTROL_TOKEN_HEADER, &self.control_token);
             if let Some(token) = &self.write_token {

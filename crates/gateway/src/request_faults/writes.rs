@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, select};
 use tokio::sync::{SemaphorePermit, oneshot};
 use wildgate_api::{Problem, Receipt};
-use wildgate_node::{FaultId, LossMode, RECEIPT_TIMEOUT, RequestAction, TruncationTarget};
+use wildgate_node::{DrawCommit, FaultId, LossMode, RECEIPT_TIMEOUT, RequestAction, TruncationTarget};
 use wildgate_server::{create_connection_reset, truncate_response};
 
 use super::expiry::{DrawEvent, wait_for_draws};
@@ -282,7 +282,10 @@ impl RequestFaults {
         withholding.as_mut().map(Selection::confirm_request);
         let saved = admission.wait_for_commit().await?;
         for selection in leak.iter_mut().chain(&mut delay) {
-            self.operators.send_selection(selection, Some(saved.receipt.height)).await;
+            let block_hash = admitter
+                .chain_index
+                .read_ledger(|ledger| ledger.find_uncovered_block_hash(saved.receipt.height));
+            self.operators.send_selection(selection, Some(DrawCommit { block_hash })).await;
             selection.confirm_request();
         }
         for selection in [hold, expiry, withholding, leak, loss, delay].into_iter().flatten() {

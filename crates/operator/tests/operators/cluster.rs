@@ -1,4 +1,4 @@
-//! Three operators whose messages arrive at once, on a simulated clock.
+//! Three operators whose messages and writes complete at once, on a simulated clock.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use wildgate_beacon::{AttestationPool, FAILED_CHECK_PAUSE, get_due_time_ms, verify_entries};
 use wildgate_node::BeaconFaults;
-use wildgate_operator::{Operator, OperatorKeys};
+use wildgate_operator::{LogContent, LogEntry, Now, Operator, OperatorKeys};
 use wildgate_types::{
     BeaconAttestation, BeaconMode, Committee, Digest, Message, NodeKeys, OperatorIndex, Parameters, Peer,
     ProducerId, Round, ValidatorIndex, generate_genesis,
@@ -37,19 +37,22 @@ pub struct Cluster {
     pub operators: Vec<Operator>,
     pub unix_ms: u64,
     pub deliveries: Vec<Delivery>,
-    /// The operator's index, the writer and the `request_id` of each unanswered `HeightRequest`.
-    pub height_requests: Vec<(usize, Peer, u64)>,
     /// This operator's partial signatures are sent under the next round's number.
     pub corrupt_operator: Option<usize>,
 }
 
-fn create_operator(committee: &Arc<Committee>, index: usize, unix_ms: u64) -> Operator {
-    let index = OperatorIndex(index as u8);
-    let keys = NodeKeys::derive_from_seed(SEED, Peer::Operator(index));
-    let mut operator =
-        Operator::new(committee.clone(), index, Box::new(OperatorKeys::new(&keys).unwrap()), unix_ms);
-    operator.set_gateway_count(1);
-    operator
+pub fn build_time(unix_ms: u64) -> Now {
+    Now { unix_ms, uptime: Duration::from_millis(unix_ms) }
+}
+
+fn create_operator(committee: &Arc<Committee>, index: usize, keys: &NodeKeys, unix_ms: u64) -> Operator {
+    let (index, signer) = (OperatorIndex(index as u8), Box::new(OperatorKeys::new(keys).unwrap()));
+    let log_content = LogContent { boot_time_us: None, entries: vec![LogEntry::Complete] };
+    Operator::new(committee.clone(), index, signer, build_time(unix_ms), log_content)
+}
+
+fn derive_keys(index: usize) -> NodeKeys {
+    NodeKeys::derive_from_seed(SEED, Peer::Operator(OperatorIndex(index as u8)))
 }
 
 impl Cluster {
@@ -64,25 +67,16 @@ impl Cluster {
             ..Parameters::new(VALIDATOR_COUNT.into(), 1_700_000_000)
         });
         let unix_ms = get_due_time_ms(committee.get_parameters(), Round(1)) - 1;
-        let operators = (0..3).map(|index| create_operator(&committee, index, unix_ms)).collect();
-        Self {
-            committee,
-            operators,
-            unix_ms,
-            deliveries: Vec::new(),
-            height_requests: Vec::new(),
-            corrupt_operator: None,
-        }
+        let operators =
+            (0..3).map(|index| create_operator(&committee, index, &derive_keys(index), unix_ms)).collect();
+        Self { committee, operators, unix_ms, deliveries: Vec::new(), corrupt_operator: None }
     }
 
     /// Operators 0 and 2 hold the same share.
     pub fn with_duplicate_share() -> Self {
         let mut cluster = Self::new();
-        let [first, third] =
-            [0, 2].map(|index| NodeKeys::derive_from_seed(SEED, Peer::Operator(OperatorIndex(index))));
-        let signer = Box::new(OperatorKeys::new(&NodeKeys { bls: first.bls, ..third }).unwrap());
-        cluster.operators[2] =
-            Operator::new(cluster.committee.clone(), OperatorIndex(2), signer, cluster.unix_ms);
+        let keys = NodeKeys { bls: derive_keys(0).bls, ..derive_keys(2) };
+        cluster.operators[2] = create_operator(&cluster.committee, 2, &keys, cluster.unix_ms);
         cluster.operators.iter_mut().for_each(|operator| operator.set_duplicate_share(true));
         cluster
     }
@@ -92,7 +86,7 @@ impl Cluster {
     }
 
     pub fn restart_operator(&mut self, index: usize) {
-        self.operators[index] = create_operator(&self.committee, index, self.unix_ms);
+        self.operators[index] = create_operator(&self.committee, index, &derive_keys(index), self.unix_ms);
     }
 
     pub fn set_faults(&mut self, indexes: &[usize], faults: &BeaconFaults) {
@@ -111,9 +105,9 @@ impl Cluster {
     }
 
     pub fn send_from_producer(&mut self, message: &Message) {
-        self.operators
-            .iter_mut()
-            .for_each(|operator| operator.handle_message(self.unix_ms, PRODUCER, message));
+        self.operators.iter_mut().for_each(|operator| {
+            operator.handle_message(build_time(self.unix_ms), PRODUCER, message.clone())
+        });
         self.deliver_messages();
     }
 
@@ -132,9 +126,16 @@ impl Cluster {
         }
     }
 
+    pub fn complete_writes(&mut self, index: usize) {
+        while self.operators[index].poll_log_write(build_time(self.unix_ms)).is_some() {
+            self.operators[index].handle_write_result(self.unix_ms, true);
+        }
+    }
+
     fn deliver_messages(&mut self) {
         let mut has_messages = true;
         while std::mem::take(&mut has_messages) {
+            (0..self.operators.len()).for_each(|index| self.complete_writes(index));
             for sender in 0..self.operators.len() {
                 for (recipient, message) in self.operators[sender].take_messages() {
                     has_messages = true;
@@ -153,13 +154,10 @@ impl Cluster {
         match (recipient, message) {
             (Peer::Operator(index), message) => {
                 let sender = Peer::Operator(OperatorIndex(sender as u8));
-                self.operators[index.to_usize()].handle_message(self.unix_ms, sender, &message);
+                self.operators[index.to_usize()].handle_message(build_time(self.unix_ms), sender, message);
             }
             (_, Message::Attestation(attestation)) => {
                 self.deliveries.push(Delivery { unix_ms: self.unix_ms, recipient, attestation });
-            }
-            (_, Message::HeightRequest { request_id }) => {
-                self.height_requests.push((sender, recipient, request_id))
             }
             (_, message) => panic!("{recipient} received {message:?}"),
         }

@@ -8,15 +8,12 @@ use wildgate_beacon::verify_attestation_signature;
 use wildgate_node::{
     BeaconEquivocation, BeaconFaults, BeaconStall, ClockDrift, Delay, RequestAction, RequestFault,
 };
-use wildgate_operator::{EARLY_ROUND_MERGE_THRESHOLD, MAX_BACKLOG_ROUND_COUNT, Recipient};
-use wildgate_types::{
-    BlsSignature, ByteArray, Height, Message, OperatorIndex, Peer, ProducerId, ReadingAnchor, ReadingList,
-    Round, SignedReading, WriterClock,
-};
+use wildgate_operator::{MAX_BACKLOG_ROUND_COUNT, Recipient};
+use wildgate_types::{BlsSignature, ByteArray, Message, OperatorIndex, Peer, Round};
 
-use crate::cluster::{Cluster, PRODUCER, VALIDATOR_COUNT, get_validator};
+use crate::cluster::{Cluster, PRODUCER, VALIDATOR_COUNT, build_time, get_validator};
 
-fn build_stall(release_backlog: bool) -> BeaconFaults {
+pub fn build_stall(release_backlog: bool) -> BeaconFaults {
     BeaconFaults { stall: Some(BeaconStall { release_backlog }), ..BeaconFaults::default() }
 }
 
@@ -44,14 +41,6 @@ pub fn build_leak_fault() -> RequestFault {
 fn build_equivocation(colluders: &[u8]) -> BeaconFaults {
     let colluders = colluders.iter().copied().map(OperatorIndex).collect();
     BeaconFaults { equivocation: Some(BeaconEquivocation { colluders }), ..BeaconFaults::default() }
-}
-
-/// A writer's list with a reading on the draws up to `height`.
-pub fn build_list(height: u64) -> ReadingList {
-    let clock = WriterClock { round: Round(1), verified_height: Height(height) };
-    let anchor = Some(ReadingAnchor { block_hash: ByteArray([height as u8; _]), process_nonce: 1 });
-    let reading = SignedReading { author: ProducerId(0), clock, anchor, signature: Default::default() };
-    ReadingList { readings: vec![reading], ..ReadingList::default() }
 }
 
 pub fn run_with_faults(operators: &[usize], faults: &BeaconFaults, last_round: u64) -> Cluster {
@@ -169,18 +158,17 @@ fn floods_of_requests_and_of_invalid_partials_cause_bounded_work() {
     let mut cluster = run_with_faults(&[0, 1, 2], &build_stall(false), 2_000);
     cluster.set_faults(&[0], &BeaconFaults::default());
     cluster.run_for(1);
-    let (unix_ms, operator) = (cluster.unix_ms, &mut cluster.operators[0]);
-    let (hostile, signature) = (Peer::Operator(OperatorIndex(1)), ByteArray([0; 48]));
+    let (now, hostile, signature) =
+        (build_time(cluster.unix_ms), Peer::Operator(OperatorIndex(1)), ByteArray([0; 48]));
     for round in (1..=2_000).map(Round) {
-        operator.handle_message(
-            unix_ms,
-            hostile,
-            &Message::PartialSignature { round: Round(2_001), signature },
-        );
+        let operator = &mut cluster.operators[0];
+        operator.handle_message(now, hostile, Message::PartialSignature { round: Round(2_001), signature });
         for peer in [hostile, get_validator(0)] {
-            operator.handle_message(unix_ms, peer, &Message::AttestationRequest { round });
+            operator.handle_message(now, peer, Message::AttestationRequest { round });
         }
+        cluster.complete_writes(0);
     }
+    let operator = &mut cluster.operators[0];
     let is_partial = |(_, message): &(Peer, Message)| matches!(message, Message::PartialSignature { .. });
     assert!(operator.take_messages().into_iter().filter(is_partial).count() <= 70);
     assert_eq!(operator.list_counters()["operator.invalid_partials"], 4);
@@ -243,18 +231,6 @@ fn two_fast_clocks_publish_early_but_one_cannot() {
 }
 
 #[test]
-fn a_full_list_of_early_rounds_neither_loses_one_nor_adds_those_below_the_drift() {
-    let mut cluster = run_with_faults(&[], &BeaconFaults::default(), 1);
-    cluster.set_faults(&[0, 1], &build_drift(-3_000_000_000, 0.0));
-    cluster.run_through_round(1_000);
-    let rounds = cluster.operators[0].list_early_rounds(Round(0));
-    assert_eq!(rounds.len(), EARLY_ROUND_MERGE_THRESHOLD);
-    let listed =
-        Vec::from_iter(rounds.iter().flat_map(|early| early.first_round.0..=early.published.round.0));
-    assert_eq!(listed, Vec::from_iter(1_000_002 - MAX_BACKLOG_ROUND_COUNT..=1_001_000));
-}
-
-#[test]
 fn a_healed_operator_signs_no_round_that_it_queued_while_its_clock_was_ahead() {
     let mut cluster = run_with_faults(&[], &BeaconFaults::default(), 1);
     cluster.set_faults(&[0], &build_drift(-120_000, 0.0));
@@ -264,22 +240,6 @@ fn a_healed_operator_signs_no_round_that_it_queued_while_its_clock_was_ahead() {
     (10..20).rev().for_each(|round| cluster.request_round(round));
     cluster.run_through_round(8);
     assert_eq!(cluster.operators[1].get_latest_round(cluster.unix_ms).filter(|round| round.0 > 8), None);
-}
-
-#[test]
-fn all_operators_report_an_early_round_after_the_drift() {
-    let mut cluster = run_with_faults(&[], &BeaconFaults::default(), 1);
-    cluster.set_faults(&[0, 1], &build_drift(-120_000, 0.0));
-    cluster.operators[0].handle_request(cluster.unix_ms, wildgate_operator::Recipient::Http, Round(10));
-    cluster.run_for(1);
-    cluster.heal_all();
-    let has_round = |index: usize| {
-        cluster.operators[index]
-            .list_early_rounds(Round(9))
-            .iter()
-            .any(|early| early.published.round == Round(10))
-    };
-    assert_eq!([0, 1, 2].map(has_round), [true; 3]);
 }
 
 #[test]
@@ -302,93 +262,15 @@ fn with_a_duplicate_share_one_fault_stops_no_round_and_one_machine_gets_none_ear
 }
 
 #[test]
-fn both_signers_report_the_early_rounds_of_drifts_with_different_start_times() {
-    let mut cluster = run_with_faults(&[], &BeaconFaults::default(), 1);
-    cluster.set_faults(&[0], &build_drift(-30_000, 0.0));
-    cluster.run_for(200);
-    cluster.set_faults(&[1], &build_drift(-3_600_000, 0.0));
-    cluster.run_for(2_000);
-    let [first, second] = [0, 1].map(|index| cluster.operators[index].list_early_rounds(Round(0)));
-    assert!(!first.is_empty());
-    assert_eq!(first, second);
-}
-
-#[test]
-fn a_signer_that_is_healed_before_the_answer_lists_an_early_round_only_on_a_valid_signature() {
-    for is_valid in [true, false] {
-        let mut cluster = run_with_faults(&[0, 1], &build_drift(-3_600_000, 0.0), 1);
-        let (unix_ms, peers) = (cluster.unix_ms, [0, 1].map(OperatorIndex).map(Peer::Operator));
-        cluster.operators[0].handle_request(unix_ms, Recipient::Http, Round(10));
-        cluster.operators[0].set_faults(unix_ms, BeaconFaults::default());
-        for (_, message) in cluster.operators[0].take_messages() {
-            cluster.operators[1].handle_message(unix_ms, peers[0], &message);
-        }
-        for (_, mut message) in
-            cluster.operators[1].take_messages().into_iter().filter(|(peer, _)| *peer == peers[0])
-        {
-            if !is_valid && let Message::EarlyRound(early) = &mut message {
-                early.published.group_signature =
-                    cluster.operators[1].read_round(unix_ms, Round(1_201)).unwrap();
-            }
-            cluster.operators[0].handle_message(unix_ms, peers[1], &message);
-        }
-        assert_eq!(
-            cluster.operators[0].list_early_rounds(Round(9))[0].published.round == Round(10),
-            is_valid
-        );
-    }
-}
-
-#[test]
-fn a_request_without_a_partial_gets_no_partial_of_an_early_round() {
-    let mut cluster = run_with_faults(&[1], &build_drift(-3_600_000, 0.0), 1);
-    let (sender, request) =
-        (Peer::Operator(OperatorIndex(0)), Message::AttestationRequest { round: Round(10) });
-    cluster.operators[1].handle_message(cluster.unix_ms, sender, &request);
-    assert!(cluster.operators[1].take_messages().is_empty());
-}
-
-#[test]
 fn drifts_that_do_not_overlap_compute_no_early_round() {
     for offset_ms in [-30_000, -3_600_000] {
         let mut cluster = run_with_faults(&[0], &build_drift(-30_000, 0.0), 1);
         cluster.heal_all();
         cluster.set_faults(&[1], &build_drift(offset_ms, 0.0));
         cluster.run_for(3_000);
-        assert!(cluster.operators.iter().all(|operator| operator.list_early_rounds(Round(0)).is_empty()));
+        assert_eq!(cluster.list_entry_rounds(get_validator(0)), [1, 2]);
+        assert!(cluster.deliveries.iter().all(|delivery| delivery.attestation.round <= Round(2)));
     }
-}
-
-#[test]
-fn no_round_between_two_leaked_ones_is_listed() {
-    let mut cluster = Cluster::new();
-    let fault = build_leak_fault();
-    let expected = Vec::from_iter((10..).step_by(2).take(EARLY_ROUND_MERGE_THRESHOLD + 2));
-    for &round in &expected {
-        for operator in &mut cluster.operators[..2] {
-            operator.select_round(cluster.unix_ms, &fault, Round(round), Height(1));
-        }
-        cluster.run_for(1);
-    }
-    let rounds = cluster.operators[0].list_early_rounds(Round(0));
-    assert_eq!(
-        Vec::from_iter(rounds.iter().flat_map(|early| early.first_round.0..=early.published.round.0)),
-        expected
-    );
-}
-
-/// The reading at height 9 arrives while operator 0 waits for a second partial, and that at height 11 after the release.
-#[test]
-fn an_early_round_exempts_only_the_draws_whose_readings_preceded_its_computation() {
-    let mut cluster = run_with_faults(&[0, 1], &build_drift(-3_600_000, 0.0), 1);
-    cluster.operators[0].record_readings(ProducerId(0), &build_list(7));
-    cluster.operators[0].handle_request(cluster.unix_ms, wildgate_operator::Recipient::Http, Round(10));
-    cluster.operators[0].record_readings(ProducerId(0), &build_list(9));
-    cluster.operators[1].handle_request(cluster.unix_ms, Recipient::Http, Round(10));
-    cluster.run_for(1);
-    cluster.operators[0].record_readings(ProducerId(0), &build_list(11));
-    let early = cluster.operators[0].list_early_rounds(Round(9))[0];
-    assert_eq!((early.published.round, early.saved_height), (Round(10), Height(9)));
 }
 
 #[test]

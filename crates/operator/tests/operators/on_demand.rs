@@ -5,7 +5,7 @@ use std::time::Duration;
 use wildgate_node::{BeaconFaults, ClockDrift, Delay};
 use wildgate_types::*;
 
-use crate::cluster::{Cluster, PRODUCER, SEED, VALIDATOR_COUNT, get_validator};
+use crate::cluster::{Cluster, PRODUCER, SEED, VALIDATOR_COUNT, build_time, get_validator};
 use crate::faults::build_leak_fault;
 
 /// The commit of a header with `round`, whose certificates `signer_count` validators have signed.
@@ -71,7 +71,7 @@ fn a_leak_releases_no_open_round() {
     let mut cluster = Cluster::with_mode(BeaconMode::OnDemand);
     let fault = build_leak_fault();
     for operator in &mut cluster.operators {
-        operator.select_round(cluster.unix_ms, &fault, Round(1), Height(1));
+        operator.select_round(build_time(cluster.unix_ms), &fault, Round(1), None);
     }
     cluster.request_round(1);
     assert!(cluster.deliveries.is_empty());

@@ -107,11 +107,7 @@ impl<Reply> Producer<Reply> {
             let mut position = batch_position;
             batch_position += u64::from(header.record_count);
             let Attachment { payload, replies, draw_rounds } = self.stream.apply_committed_header(header)?;
-            if let Some(deferred) = &mut self.deferred_replies {
-                self.output.messages.extend(deferred.take_replies(header.number.sequence));
-            }
-            let ledger = self.light_client.get_chain().get_ledger();
-            self.beacon.readings.record_batch(ledger, Position(position), &draw_rounds);
+            self.beacon.cutoffs.record_batch(Position(position), &draw_rounds);
             self.counters.requests_saved += replies.len() as u64;
             self.counters.records_saved += u64::from(header.record_count);
             for (record_count, reply) in replies {

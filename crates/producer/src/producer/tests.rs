@@ -1,9 +1,9 @@
 use wildgate_payload::{Record, Request, seal_batch};
 use wildgate_types::{
-    AggregateSignature, BeaconEntry, Block, BlsSignature, CommitProof, CommittedSegment, Cutoff, DrawNotice,
-    Epoch, FormatVersion, NodeKeys, OperatorIndex, OperatorSignature, Parameters, Position,
-    QuorumCertificate, Rank, ShareSigner, SignedBatchHeader, SignerSet, SyncInfo, TimeoutCertificate, View,
-    VoteSigner, WriterClock, generate_genesis,
+    AggregateSignature, BeaconEntry, Block, BlsSignature, CommitProof, CommittedSegment, Cutoff,
+    CutoffAnswer, CutoffQuery, CutoffReply, DrawNotice, Epoch, FormatVersion, NodeKeys, OperatorIndex,
+    OperatorSignature, Parameters, Position, QuorumCertificate, Rank, ShareSigner, SignedBatchHeader,
+    SignerSet, SyncInfo, TimeoutCertificate, View, VoteSigner, WriterClock, generate_genesis,
 };
 
 use super::*;
@@ -59,7 +59,7 @@ impl Fixture {
             signer: HeaderSigner::new(&committee, producer, &keys),
             nonce: Digest::default(),
             block_interval: INTERVAL,
-            covering_clocks: Vec::new(),
+            commit_times: Vec::new(),
         };
         let mut producer = Producer::new(config, LightClient::new(committee.clone()), now);
         let mut queue = WriteQueue::new(producer.light_client.get_chain(), now.unix_ms);
@@ -327,56 +327,6 @@ fn an_idle_writer_states_each_round_once_and_never_a_lower_one() {
 }
 
 #[test]
-fn a_height_request_is_answered_once_the_fence_is_committed() {
-    let list_replies = |output: ProducerOutput<()>| {
-        Vec::from_iter(output.messages.into_iter().filter_map(|envelope| match envelope.message {
-            Message::HeightReply { request_id, height, anchor } => {
-                Some((envelope.recipients, request_id, height, anchor.block_hash))
-            }
-            _ => None,
-        }))
-    };
-    let (mut fixture, fence) = Fixture::start_fencing(ProducerId(0));
-    let operator = Peer::Operator(OperatorIndex(1));
-    fixture.producer.handle_message(fixture.now, operator, Message::HeightRequest { request_id: 9 });
-    assert_eq!(list_replies(fixture.poll_output()), []);
-    fixture.append_block(vec![fence]);
-    fixture.append_block(Vec::new());
-    let output = fixture.deliver_progress(0, fixture.build_progress(1));
-    assert_eq!(list_replies(output), [(vec![operator], 9, Height(1), fixture.blocks[0].compute_hash())]);
-    assert_eq!(list_replies(fixture.poll_output()), []);
-}
-
-#[test]
-fn a_deferred_height_reply_needs_the_commit_of_a_batch_that_follows_the_last_request() {
-    let list_replies = |output: &ProducerOutput<()>| {
-        Vec::from_iter(output.messages.iter().filter_map(|envelope| match envelope.message {
-            Message::HeightReply { request_id, height, .. } => Some((request_id, height)),
-            _ => None,
-        }))
-    };
-    let mut fixture = Fixture::start_active();
-    fixture.producer.defer_height_replies();
-    let operator = Peer::Operator(OperatorIndex(1));
-    fixture.producer.handle_message(fixture.now, operator, Message::HeightRequest { request_id: 8 });
-    assert_eq!(list_replies(&fixture.poll_output()), []);
-    let earlier_batch = fixture.send_requests(&[1]);
-    fixture.producer.handle_message(fixture.now, operator, Message::HeightRequest { request_id: 9 });
-    assert_eq!(list_replies(&fixture.poll_output()), []);
-    // A client that was paused across a restore can have buffered these commits of the abandoned chain.
-    assert_eq!(list_replies(&fixture.commit_batches(Vec::new())), []);
-    assert_eq!(list_replies(&fixture.commit_batches(vec![earlier_batch])), []);
-
-    fixture.queue_draw(2);
-    let batches = fixture.send_due_batches(INTERVAL, 1);
-    let mut output = fixture.commit_batches(batches);
-    // The reply precedes the draw's reading and has a lower height, so the operator exempts that draw.
-    let is_reading = |envelope: &Envelope| matches!(envelope.message, Message::Readings(_));
-    output.messages.truncate(output.messages.iter().position(is_reading).unwrap());
-    assert_eq!(list_replies(&output), [(9, Height(1))]);
-}
-
-#[test]
 fn a_draw_is_covered_once_the_operators_reply_and_its_lag_blocks_get_a_deadline() {
     let mut fixture = Fixture::start_active();
     fixture.queue_draw(2);
@@ -385,9 +335,20 @@ fn a_draw_is_covered_once_the_operators_reply_and_its_lag_blocks_get_a_deadline(
     let output = fixture.commit_batches(batches);
     assert!(output.seal_jobs.is_empty());
     for Envelope { recipients, message } in output.messages {
-        let operators = recipients.into_iter().filter(|_| matches!(message, Message::Readings(_)));
-        operators
-            .for_each(|operator| fixture.producer.handle_message(fixture.now, operator, message.clone()));
+        let Message::CutoffRequest(CutoffRequest { producer, send_time_us, queries }) = message else {
+            continue;
+        };
+        let build_answer = |CutoffQuery { height, block_hash, clock_round, .. }| CutoffAnswer {
+            height,
+            block_hash,
+            clock_round,
+            signed_round: Round(0),
+        };
+        let answers = queries.into_iter().map(build_answer).collect();
+        let reply = CutoffReply { producer, send_time_us, max_due_round: Round(1), answers };
+        for operator in recipients {
+            fixture.producer.handle_message(fixture.now, operator, Message::CutoffReply(reply.clone()));
+        }
     }
     let output = fixture.poll_output();
     let batches = fixture.seal_batches(output);

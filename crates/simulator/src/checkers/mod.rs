@@ -3,6 +3,7 @@
 mod agreement;
 mod beacon;
 mod durability;
+mod fair_draws;
 mod integrity;
 mod leader;
 mod liveness;
@@ -12,6 +13,7 @@ mod signatures;
 
 use std::collections::BTreeMap;
 
+pub use fair_draws::DrawCounts;
 pub(crate) use liveness::LivenessGoal;
 use serde::Serialize;
 pub(crate) use service::compute_percentile;
@@ -34,6 +36,8 @@ pub enum Invariant {
     /// A validator that may answer reads has every block that any node had committed before its start.
     Fresh,
     BeaconState,
+    /// A draw whose round two operators had signed before its commit is late.
+    FairDraws,
     OneLeader,
     /// No honest validator signs two blocks of one rank, or a block below its lock.
     VotingRules,
@@ -63,6 +67,7 @@ pub(crate) struct Checkers {
     pub agreement: agreement::AgreementChecker,
     pub integrity: integrity::IntegrityChecker,
     pub leader: leader::LeaderChecker,
+    pub draws: fair_draws::FairDrawChecker,
     beacon: beacon::BeaconChecker,
     signatures: signatures::SignatureMonitor,
     /// The first violation of each invariant since the cluster last collected them.
@@ -96,6 +101,7 @@ impl Checkers {
                 let verdict = self.leader.check_leader(block.rank.view, block.proposer);
                 self.record_verdict(Invariant::OneLeader, verdict);
                 self.record_verdict(Invariant::BeaconState, beacon::check_entries(seed, block));
+                self.draws.record_block(block);
             }
         }
     }
@@ -103,6 +109,8 @@ impl Checkers {
     pub fn check_chain(&mut self, chain: &ChainState) {
         let verdict = self.beacon.check_state(chain);
         self.record_verdict(Invariant::BeaconState, verdict);
+        let verdict = self.draws.check_flags(chain);
+        self.record_verdict(Invariant::FairDraws, verdict);
     }
 
     /// Checks an honest validator that has just read its log.

@@ -55,6 +55,8 @@ pub struct LoadShape {
     pub payload_bytes_per_record: usize,
     /// With this probability, a request also needs a random past round to be committed, as a draw does.
     pub past_round_probability: f64,
+    /// With this probability, a request starts with a draw on a round from one before the due round to five after it.
+    pub draw_probability: f64,
 }
 
 #[derive(Clone, Debug)]
@@ -101,6 +103,7 @@ impl ClusterConfig {
                 records_per_request: 3,
                 payload_bytes_per_record: 1,
                 past_round_probability: 1.0 / 16.0,
+                draw_probability: 0.0,
             },
             machine: None,
             has_fast_path: true,

@@ -14,7 +14,7 @@ use wildgate_producer::{
 };
 use wildgate_types::{
     Blob, ByteArray, Committee, Digest, Height, Peer, ProducerId, Round, ShardSet, compute_shard_size,
-    count_distinct_shards,
+    count_distinct_shards, encode_value, hash_parts,
 };
 
 use super::threads::{ThreadEffect, Work};
@@ -29,6 +29,12 @@ static RECORD: LazyLock<Record> = LazyLock::new(|| {
     let json = format!(r#"{{"kind":"bet","data":"{}"}}"#, "x".repeat(256));
     Record::parse_json(json.as_bytes()).expect("the record is valid")
 });
+
+fn build_draw(round: u64) -> Record {
+    let draw = format!(r#"{{"id":"1","round":{round},"type":"integers","min":1,"max":6,"count":1}}"#);
+    Record::parse_json(format!(r#"{{"kind":"draw","data":0,"draw":{draw}}}"#).as_bytes())
+        .expect("the record is valid")
+}
 
 pub(super) struct RunningProducer {
     pub producer: Producer<Duration>,
@@ -89,7 +95,7 @@ impl Cluster {
             signer: HeaderSigner { sign_hash: Box::new(sign_header), mac_keys },
             nonce: ByteArray(self.generator.random()),
             block_interval: self.config.tuning.block_interval,
-            covering_clocks: Vec::new(),
+            commit_times: Vec::new(),
         };
         let light_client = LightClient::new(self.committee.clone());
         let queue = WriteQueue::new(light_client.get_chain(), now.unix_ms);
@@ -167,9 +173,12 @@ impl Cluster {
         if due_round.0 > 0 && self.generator.random_bool(load.past_round_probability) {
             producer.request_round(Round(self.generator.random_range(1..=due_round.0)));
         }
-        let request =
-            Request { idempotency_key: None, records: vec![RECORD.clone(); load.records_per_request] };
-        match queue.push_request(request, send_time, unix_ms) {
+        let mut records = vec![RECORD.clone(); load.records_per_request];
+        if load.draw_probability > 0.0 && self.generator.random_bool(load.draw_probability) {
+            records[0] =
+                build_draw((due_round.0 + self.generator.random_range(0..=6)).saturating_sub(1).max(1));
+        }
+        match queue.push_write(Request { idempotency_key: None, records }, true, send_time, unix_ms) {
             Ok(true) => self.queue_work(self.get_producer_endpoint(index), Work::Input(Input::Timer)),
             Ok(false) => {}
             Err(_) => {
@@ -198,6 +207,9 @@ impl Cluster {
                 Work::Input(Input::Connected(Peer::Validator(peer))) => producer.handle_connected(now, peer),
                 Work::Input(Input::Disconnected(Peer::Validator(peer))) => producer.handle_disconnected(peer),
                 Work::Input(_) => {}
+            }
+            if producer.get_status().required_payload_height.is_some() {
+                producer.set_batch_rounds(cluster.checkers.draws.saved_rounds.clone());
             }
             producer.handle_timer(now);
             let output = producer.poll_output(now, queue);
@@ -256,7 +268,15 @@ impl Cluster {
         let seal_requests = |requests: &[Request]| {
             record_count = requests.iter().map(|request| request.records.len()).sum();
             let byte_count = (record_count * self.config.load.payload_bytes_per_record).max(1);
-            Ok(build_payload(&self.committee, record_count, byte_count, fill_byte))
+            let mut payload = build_payload(&self.committee, record_count, byte_count, fill_byte);
+            let records = requests.iter().flat_map(|request| &request.records);
+            payload.draw_count = records.clone().filter_map(Record::get_draw_round).count() as u32;
+            if payload.draw_count > 0 {
+                let rounds = Vec::from_iter(records.map(Record::get_draw_round));
+                payload.records_root = hash_parts(&[&encode_value(&rounds)]);
+                self.checkers.draws.record_batch(payload.records_root, rounds);
+            }
+            Ok(payload)
         };
         let writes = job.seal_writes_with(seal_requests).expect("seal_requests does not fail");
         let (endpoint, thread) = (self.get_producer_endpoint(index), self.get_sealing_thread(index));

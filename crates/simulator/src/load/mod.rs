@@ -67,6 +67,7 @@ fn build_config(seed: u64, validator_count: usize, options: &SimulatedLoadOption
             records_per_request: options.rate.div_ceil(REQUESTS_PER_S) as usize,
             payload_bytes_per_record: PAYLOAD_BYTES_PER_RECORD,
             past_round_probability: 0.0,
+            draw_probability: 0.0,
         },
         machine: Some(MachineConfig {
             core_count,

@@ -14,8 +14,12 @@ pub const BOUNDS: ServiceBounds =
 pub const REQUEST_INTERVAL: Duration = Duration::from_micros(2_500);
 
 pub fn build_load_config(seed: u64) -> ClusterConfig {
-    let load =
-        LoadShape { records_per_request: 50, payload_bytes_per_record: 90, past_round_probability: 0.0 };
+    let load = LoadShape {
+        records_per_request: 50,
+        payload_bytes_per_record: 90,
+        past_round_probability: 0.0,
+        draw_probability: 0.0,
+    };
     ClusterConfig { load, max_latency: Duration::from_micros(40), ..build_machine_config(seed, 100) }
 }
 

@@ -72,6 +72,7 @@ class Draw(TypedDict):
     outcome: list[int] | None
     beacon_height: int | None
     late: bool
+    late_unproven: NotRequired[bool]
     forced: bool
 
 
@@ -82,6 +83,7 @@ class ReadyDraw(TypedDict):
     outcome: list[int]
     beacon_height: int
     late: bool
+    late_unproven: NotRequired[bool]
     forced: bool
 
 

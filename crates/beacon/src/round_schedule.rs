@@ -9,13 +9,13 @@ use crate::{RoundPolicy, get_due_time_ms};
 /// An older round counts as due from the earliest closure that is kept.
 const MAX_CLOSURE_COUNT: usize = 4_096;
 
-pub struct Timetable {
+pub struct RoundSchedule {
     policy: RoundPolicy,
     /// Each verified closure's highest round and Unix time, in ascending order of round.
     closures: VecDeque<(Round, u64)>,
 }
 
-impl Timetable {
+impl RoundSchedule {
     pub fn new(policy: RoundPolicy) -> Self {
         Self { policy, closures: VecDeque::new() }
     }

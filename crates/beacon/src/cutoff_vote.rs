@@ -1,0 +1,120 @@
+//! Derives the cutoff of one writer's draws in one block from the operators' answers.
+
+use std::time::Duration;
+
+use wildgate_types::limits::{MAX_QUERY_RANGE_COUNT, OPERATOR_COUNT};
+use wildgate_types::{CutoffAnswer, Digest, OperatorIndex, Position, Round, RoundRange};
+
+/// A value needs this many signers, so any this many operators include one of them.
+pub(crate) const OPERATOR_QUORUM: usize = 2;
+/// From the second operator's first answer: the wait for lower answers, if those could clear a draw's flag.
+pub const LOWER_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// At most `MAX_QUERY_RANGE_COUNT` ranges that include all of `ranges`.
+pub(crate) fn limit_ranges(mut ranges: Vec<RoundRange>) -> Vec<RoundRange> {
+    ranges.sort_unstable();
+    ranges.dedup();
+    if let Some(last) = ranges.iter().skip(MAX_QUERY_RANGE_COUNT - 1).map(|range| range.last).max() {
+        ranges.truncate(MAX_QUERY_RANGE_COUNT);
+        ranges[MAX_QUERY_RANGE_COUNT - 1].last = last;
+    }
+    ranges
+}
+
+/// The lowest values in one operator's answers. Each answer is an upper bound, which delay only raises.
+#[derive(Clone, Copy)]
+struct LowestAnswer {
+    clock_round: Round,
+    cutoff: Round,
+    /// One of the answers was so fast that asking again would hardly lower it.
+    is_final: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum VoteResult {
+    AwaitingAnswers,
+    /// Rounds were signed early, and only the payloads tell whether the draws name them.
+    AwaitingRounds,
+    Decided(Round),
+}
+
+pub(crate) struct CutoffVote {
+    pub block_hash: Digest,
+    /// Those of the writer's batches with draws in the block.
+    pub first_positions: Vec<Position>,
+    /// `None` until the rounds of all those batches are known.
+    rounds: Option<Vec<RoundRange>>,
+    answers: [Option<LowestAnswer>; OPERATOR_COUNT],
+    /// `None` until a quorum has answered.
+    deadline: Option<Duration>,
+}
+
+impl CutoffVote {
+    pub fn new(block_hash: Digest, first_positions: Vec<Position>) -> Self {
+        Self { block_hash, first_positions, rounds: None, answers: [None; _], deadline: None }
+    }
+
+    /// Takes the rounds of the batches if `find_rounds` has them all, and then discards the answers about all rounds.
+    pub fn load_rounds(&mut self, find_rounds: impl Fn(&Position) -> Option<Vec<RoundRange>>) {
+        if self.rounds.is_none()
+            && let Some(ranges) = self.first_positions.iter().map(find_rounds).collect::<Option<Vec<_>>>()
+        {
+            (self.rounds, self.answers, self.deadline) =
+                (Some(limit_ranges(ranges.concat())), [None; _], None);
+        }
+    }
+
+    pub fn get_rounds(&self) -> &[RoundRange] {
+        self.rounds.as_deref().unwrap_or(&[RoundRange::ALL])
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        self.deadline.is_some()
+    }
+
+    pub fn record_answer(
+        &mut self,
+        now: Duration,
+        operator: OperatorIndex,
+        answer: CutoffAnswer,
+        is_final: bool,
+    ) {
+        let (clock_round, cutoff) = (answer.clock_round, answer.clock_round.max(answer.signed_round));
+        let lowest =
+            self.answers[operator.to_usize()].get_or_insert(LowestAnswer { clock_round, cutoff, is_final });
+        lowest.clock_round = lowest.clock_round.min(clock_round);
+        lowest.cutoff = lowest.cutoff.min(cutoff);
+        lowest.is_final |= is_final;
+        if self.answers.iter().flatten().count() >= OPERATOR_QUORUM {
+            self.deadline.get_or_insert(now + LOWER_ANSWER_TIMEOUT);
+        }
+    }
+
+    /// The lowest round that is at least the `select_round` of a quorum of operators.
+    fn compute_quorum_round(&self, select_round: impl Fn(Option<LowestAnswer>) -> Round) -> Round {
+        let mut rounds = self.answers.map(select_round);
+        rounds.sort_unstable();
+        rounds[OPERATOR_QUORUM - 1]
+    }
+
+    pub fn compute_result(&self, now: Duration) -> VoteResult {
+        let Some(deadline) = self.deadline else { return VoteResult::AwaitingAnswers };
+        let cutoff =
+            self.compute_quorum_round(|answer| answer.map_or(Round(u64::MAX), |answer| answer.cutoff));
+        // No further answer can bring the cutoff below this.
+        let min_cutoff = self.compute_quorum_round(|answer| {
+            answer.filter(|answer| answer.is_final).map_or(Round(0), |answer| answer.cutoff)
+        });
+        let may_lose_flag =
+            |range: &RoundRange| range.first.max(min_cutoff.get_next()) <= range.last.min(cutoff);
+        if now < deadline && self.get_rounds().iter().any(may_lose_flag) {
+            return VoteResult::AwaitingAnswers;
+        }
+        let clock_round =
+            self.compute_quorum_round(|answer| answer.map_or(Round(u64::MAX), |answer| answer.clock_round));
+        if self.rounds.is_none() && cutoff > clock_round {
+            return VoteResult::AwaitingRounds;
+        }
+        VoteResult::Decided(cutoff)
+    }
+}

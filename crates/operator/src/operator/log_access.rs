@@ -1,0 +1,66 @@
+//! Connects the `SigningLog` to the rounds, the writers, the other operators and the owner's disk.
+
+use wildgate_types::{CutoffReply, Message, OperatorIndex, Peer, Round};
+
+use super::{Operator, RESERVATION_LEAD_MS};
+use crate::signing_log::StoredRound;
+use crate::{LogWrite, Now};
+
+impl Operator {
+    /// `None` until a write has stored `round`.
+    pub(super) fn reserve_round(&mut self, unix_ms: u64, round: Round) -> Option<StoredRound> {
+        let due_round = self.get_due_round(unix_ms);
+        match &mut self.log {
+            Some(log) => log.reserve_round(round, due_round),
+            None => Some(StoredRound::from_closed_round(round)),
+        }
+    }
+
+    pub(super) fn reserve_next_round(&mut self, unix_ms: u64) {
+        let round = self.get_clock_round(unix_ms + RESERVATION_LEAD_MS);
+        if round > self.last_round {
+            self.reserve_round(unix_ms, round);
+        }
+    }
+
+    /// A partial of a round that is neither due nor leaked shows that the clock of `sender` drifts ahead.
+    pub(super) fn detect_joint_drift(&mut self, now: Now, sender: OperatorIndex, round: Round) {
+        if round > self.get_due_round(now.unix_ms)
+            && !self.outbox.get_selected_rounds().is_leaked(round)
+            && !self.exchange.has_same_share(sender)
+            && let Some(log) = &mut self.log
+        {
+            log.record_drift(now.uptime, round);
+        }
+    }
+
+    /// The owner performs the write, and then calls `handle_write_result`. There is no further one until then.
+    pub fn poll_log_write(&mut self, now: Now) -> Option<LogWrite> {
+        self.log.as_mut()?.poll_write(now)
+    }
+
+    pub fn handle_write_result(&mut self, unix_ms: u64, is_stored: bool) {
+        let replies = self.log.as_mut().map(|log| log.finish_write(is_stored, self.max_due_round));
+        self.send_replies(replies.unwrap_or_default());
+        self.retry_unstored_rounds(unix_ms);
+    }
+
+    pub(super) fn send_replies(&mut self, replies: Vec<(Peer, CutoffReply)>) {
+        self.messages
+            .extend(replies.into_iter().map(|(writer, reply)| (writer, Message::CutoffReply(reply))));
+    }
+
+    pub(super) fn request_missing_copies(&mut self) {
+        let operators = self.log.iter().flat_map(|log| log.list_missing_copies());
+        self.messages.extend(operators.map(|index| (Peer::Operator(index), Message::SignedRoundsRequest)));
+    }
+
+    /// An operator that lacks its own file answers too, or a network without these files could not start.
+    pub(super) fn send_signed_rounds(&mut self, unix_ms: u64, requester: OperatorIndex) {
+        if let Some(log) = &self.log
+            && self.copy_paces[requester.to_usize()].take_token(unix_ms)
+        {
+            self.messages.push((Peer::Operator(requester), Message::SignedRounds(log.list_ranges())));
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! The messages by which a writer learns from the operators which rounds may have been public before a commit.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::decode_bounded_list;
+use crate::limits::{MAX_CUTOFF_QUERY_COUNT, MAX_QUERY_RANGE_COUNT};
+use crate::{Digest, Height, ProducerId, Round};
+
+/// The rounds from `first` to `last`, inclusive.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct RoundRange {
+    pub first: Round,
+    pub last: Round,
+}
+
+impl RoundRange {
+    pub const ALL: Self = Self { first: Round(1), last: Round(u64::MAX) };
+}
+
+impl From<Round> for RoundRange {
+    fn from(round: Round) -> Self {
+        Self { first: round, last: round }
+    }
+}
+
+/// Describes a block with draws, whose commit the sender has verified.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CutoffQuery {
+    pub height: Height,
+    pub block_hash: Digest,
+    /// A lower bound of the time from the commit to the sending of this query.
+    pub age_us: u64,
+    /// The round that was due within the clock margin when the sender verified the commit.
+    pub clock_round: Round,
+    /// They include each round that the draws name.
+    #[borsh(deserialize_with = "decode_query_ranges")]
+    pub rounds: Vec<RoundRange>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CutoffRequest {
+    /// The writer of the draws, which is not the sender after a takeover.
+    pub producer: ProducerId,
+    /// On the sender's monotonic clock. The reply repeats it.
+    pub send_time_us: u64,
+    /// Ascending by height, on one chain.
+    #[borsh(deserialize_with = "decode_query_list")]
+    pub queries: Vec<CutoffQuery>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CutoffAnswer {
+    pub height: Height,
+    pub block_hash: Digest,
+    /// The lowest `clock_round` that any writer has sent for the block.
+    pub clock_round: Round,
+    /// The highest of the query's rounds above `clock_round` that the operator may have signed before the commit, or 0.
+    pub signed_round: Round,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CutoffReply {
+    pub producer: ProducerId,
+    pub send_time_us: u64,
+    /// The highest round that has been due on the machine's clock since the operator's process started.
+    pub max_due_round: Round,
+    #[borsh(deserialize_with = "decode_query_list")]
+    pub answers: Vec<CutoffAnswer>,
+}
+
+fn decode_query_ranges(reader: &mut impl io::Read) -> io::Result<Vec<RoundRange>> {
+    decode_bounded_list(reader, MAX_QUERY_RANGE_COUNT, RoundRange::deserialize_reader)
+}
+
+fn decode_query_list<Item: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Vec<Item>> {
+    decode_bounded_list(reader, MAX_CUTOFF_QUERY_COUNT, Item::deserialize_reader)
+}
