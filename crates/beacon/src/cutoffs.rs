@@ -6,9 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wildgate_types::{
-    BatchHeader, Cutoff, DrawNotice, Height, PageStore, PagedMap, Position, ProducerId, Round,
-};
+use wildgate_types::{BatchHeader, Cutoff, DrawNotice, PageStore, PagedMap, Position, ProducerId, Round};
 
 use crate::uncovered_batches::{UncoveredBatch, UncoveredBatches};
 
@@ -18,28 +16,16 @@ pub(crate) struct DrawCutoffs {
     runs: PagedMap<Position, Option<Round>>,
     /// By writer, and never empty. Each has a run of its own, without a cutoff.
     uncovered: BTreeMap<ProducerId, UncoveredBatches>,
-    /// By the first position of a batch, the height at which it got its cutoff. `None` before `track_heights`.
-    heights: Option<PagedMap<Position, Height>>,
     store: Option<Arc<dyn PageStore>>,
 }
 
 impl DrawCutoffs {
     pub fn new(store: Option<Arc<dyn PageStore>>) -> Self {
-        Self { runs: PagedMap::new(store.clone()), uncovered: BTreeMap::new(), heights: None, store }
-    }
-
-    pub fn track_heights(&mut self) {
-        self.heights = Some(PagedMap::new(self.store.clone()));
+        Self { runs: PagedMap::new(store.clone()), uncovered: BTreeMap::new(), store }
     }
 
     /// Adds a batch whose cutoff is known at its commit.
-    pub fn push_covered_batch(&mut self, first_position: Position, height: Height, cutoff: Round) {
-        // The entry only ends the range of an earlier batch that had no cutoff at its commit.
-        if let Some(heights) = &mut self.heights
-            && (heights.count_entries() > 0 || !self.uncovered.is_empty())
-        {
-            heights.insert_value(first_position, height);
-        }
+    pub fn push_covered_batch(&mut self, first_position: Position, cutoff: Round) {
         if self.get_cutoff(first_position) != Some(cutoff) {
             self.runs.insert_value(first_position, Some(cutoff));
         }
@@ -53,14 +39,10 @@ impl DrawCutoffs {
             .push_batch(batch);
     }
 
-    /// Takes a header whose `height` is above those of all pushed batches.
-    pub fn append_header(&mut self, header: &BatchHeader, height: Height) {
-        let mut cover_batch = |batch: UncoveredBatch, round| {
-            set_cutoff(&mut self.runs, batch.first_position, round);
-            if let Some(heights) = &mut self.heights {
-                heights.insert_value(batch.first_position, height);
-            }
-        };
+    /// Takes a header whose height is above those of all pushed batches.
+    pub fn append_header(&mut self, header: &BatchHeader) {
+        let mut cover_batch =
+            |batch: UncoveredBatch, round| set_cutoff(&mut self.runs, batch.first_position, round);
         match (&header.notice, header.clock) {
             (Some(DrawNotice::Cutoffs(cutoffs)), _) => {
                 for Cutoff { producer, clock } in cutoffs {
@@ -89,11 +71,6 @@ impl DrawCutoffs {
     /// `None` until a header covers the draw at `position`.
     pub fn get_cutoff(&self, position: Position) -> Option<Round> {
         self.runs.list_up_to(position).next()?.1
-    }
-
-    /// The draw at `position` must have a cutoff. The result may be `None` if it has had that since its commit.
-    pub fn get_cutoff_height(&self, position: Position) -> Option<Height> {
-        Some(self.heights.as_ref()?.list_up_to(position).next()?.1)
     }
 
     pub fn get_uncovered_batches(&self) -> &BTreeMap<ProducerId, UncoveredBatches> {

@@ -88,12 +88,6 @@ impl BeaconLedger {
         }
     }
 
-    /// Keeps an entry per batch with draws for `find_ready_height`. Call it at height 0.
-    pub fn track_cutoff_heights(mut self) -> Self {
-        self.cutoffs.track_heights();
-        self
-    }
-
     /// Takes each committed block, in height order. Its entries must have been verified.
     pub fn append_block(&mut self, block: &Block) {
         self.height = block.get_height();
@@ -120,7 +114,7 @@ impl BeaconLedger {
     /// Must precede the update of `clock`.
     fn append_draws(&mut self, block: &Block) {
         for header in block.list_headers() {
-            self.cutoffs.append_header(header, self.height);
+            self.cutoffs.append_header(header);
         }
         let block_hash = LazyCell::new(|| block.compute_hash());
         for (position, header) in block.locate_headers() {
@@ -139,7 +133,7 @@ impl BeaconLedger {
                     self.cutoffs.push_uncovered_batch(header.producer, batch)
                 }
                 // On demand, only a round that an earlier block closed can be public. Version 1 has clock 0.
-                None => self.cutoffs.push_covered_batch(position, self.height, self.clock.get_round()),
+                None => self.cutoffs.push_covered_batch(position, self.clock.get_round()),
             }
         }
     }
@@ -276,13 +270,6 @@ impl BeaconLedger {
             is_late_unproven: !is_late && self.format_version == FormatVersion::V1,
             forced_outcome: self.forced.by_position.get(&position).cloned(),
         }
-    }
-
-    /// The first height at which `get_draw_state` had a value for these arguments. It requires `track_cutoff_heights`.
-    pub fn find_ready_height(&self, round: Round, position: Position, height: Height) -> Option<Height> {
-        let entry_height = self.cutoffs.get_cutoff(position).and(self.get_published_round(round))?.height;
-        let published_height = Height(entry_height.0 + u64::from(self.parameters.beacon_lag));
-        Some(published_height.max(self.cutoffs.get_cutoff_height(position).unwrap_or(height)))
     }
 
     /// Whether a draw of any writer waits for a header that covers it.

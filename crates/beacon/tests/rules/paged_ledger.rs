@@ -73,23 +73,3 @@ fn stores_the_batches_that_wait_for_a_cutoff() {
         |height: &u64| ledger.get_draw_state(Round(7), Position(100 * height), Height(*height)).is_late;
     assert!((1..=BATCH_COUNT).filter(is_late).eq(1..=BATCH_COUNT / 2));
 }
-
-#[test]
-fn ready_height_is_the_first_height_with_a_value() {
-    let store = Arc::new(ByteStore::default());
-    let mut ledger = BeaconLedger::with_store(&create_committee(), Some(store)).track_cutoff_heights();
-    let mut expected_heights = Vec::new();
-    for height in 1..=300 {
-        // Each writer covers its batches once per 11 heights, and a batch without a clock needs no cutoff.
-        let mut header = build_draw_header((height % 2) as _, 1, (height - 1) / 11 * 11);
-        header.clock.take_if(|_| height % 7 == 0);
-        ledger.append_block(&build_block(&ledger, &[height], vec![header]));
-        expected_heights.push(None);
-        for (index, expected) in (1..).zip(&mut expected_heights) {
-            let (round, position) = (Round(index), Position(100 * index));
-            let value = ledger.get_draw_state(round, position, Height(index)).value;
-            *expected = expected.or(value.map(|_| Height(height)));
-            assert_eq!(ledger.find_ready_height(round, position, Height(index)), *expected, "index={index}");
-        }
-    }
-}
