@@ -167,6 +167,20 @@ impl Finding {
     }
 }
 
+pub(crate) fn describe_repeated_id(first_position: u64, second_position: u64, id: &str) -> String {
+    format!(
+        "The draws at positions {first_position} and {second_position} have the same key and the id {id:?}"
+    )
+}
+
+/// Each has a position and a round.
+pub(crate) fn describe_redraw(first: (u64, u64), second: (u64, u64)) -> String {
+    format!(
+        "The draw at position {} on round {} repeats the one at position {} on round {}, which was pending and overdue",
+        second.0, second.1, first.0, first.1
+    )
+}
+
 /// An app's `text` for one line of a terminal.
 pub fn escape_controls(text: &str) -> String {
     let mut output = String::with_capacity(text.len());

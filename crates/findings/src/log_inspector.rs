@@ -5,14 +5,17 @@ use std::collections::{BTreeSet, HashMap};
 use wildgate_payload::RecordFields;
 use wildgate_types::{Height, Position, Round};
 
-use crate::draw::{
-    DrawSummary, MAX_SCOPE_DRAW_COUNT, Scope, create_redraw_finding, create_repeated_id_finding,
-};
-use crate::inquiry::format_record;
-use crate::{Finding, FindingList, FindingSettings};
+use crate::finding::{describe_redraw, describe_repeated_id, format_record};
+use crate::summary::hash_value;
+use crate::{Finding, FindingList, FindingName, FindingSettings};
 
 /// Rounds that arrive together are committed newest first.
 const MAX_REORDER_HEIGHT_COUNT: u64 = 4;
+/// The pending draws of one scope that later ones are compared with. The earliest are kept.
+const MAX_SCOPE_DRAW_COUNT: usize = 64;
+
+/// A hash of a record's key and of its value at the setting `scope`.
+type Scope = u64;
 
 pub struct LoggedDraw<'a> {
     pub position: Position,
@@ -27,7 +30,11 @@ pub struct LoggedDraw<'a> {
 
 #[derive(Clone, Copy)]
 struct PendingDraw {
-    summary: DrawSummary,
+    round: Round,
+    /// Of its scope and id.
+    id_hash: u64,
+    /// Of the record's kind and the draw's parameters.
+    shape_hash: u64,
     position: Position,
     ready_height: Height,
 }
@@ -38,7 +45,7 @@ pub struct LogInspector {
     settings: FindingSettings,
     /// The draws up to this height are skipped.
     start_height: Height,
-    /// By `DrawSummary::id_hash`.
+    /// By `PendingDraw::id_hash`.
     first_positions: HashMap<u64, Position>,
     pending: HashMap<Scope, Vec<PendingDraw>>,
     ready_heights: BTreeSet<(Height, Scope)>,
@@ -54,15 +61,32 @@ impl LogInspector {
         if draw.height <= self.start_height {
             return;
         }
-        let Some((summary, id)) = DrawSummary::parse_record(draw.text, &self.settings) else { return };
-        let first_position = *self.first_positions.entry(summary.id_hash).or_insert(draw.position);
-        if first_position != draw.position {
-            self.add_finding(create_repeated_id_finding(first_position, draw.position, &id), draw);
-        }
-        let Some(scope) = summary.scope else { return };
-        self.remove_ready_draws(draw.height);
+        let Ok(fields) = RecordFields::parse_json(draw.text) else { return };
+        let Some(request) = fields.draw.as_ref().filter(|_| !self.settings.is_ignored_kind(&fields.kind))
+        else {
+            return;
+        };
+        let value_hash = self.settings.hash_scope_value(&fields);
+        let scope =
+            (fields.key.is_some() || value_hash.is_some()).then(|| hash_value((&fields.key, value_hash)));
         let ready_height = draw.ready_height.unwrap_or(Height(u64::MAX));
-        let second = PendingDraw { summary, position: draw.position, ready_height };
+        let second = PendingDraw {
+            round: request.round,
+            id_hash: hash_value((scope, &request.id)),
+            shape_hash: hash_value((&fields.kind, &request.kind, request.count)),
+            position: draw.position,
+            ready_height,
+        };
+        let first_position = *self.first_positions.entry(second.id_hash).or_insert(draw.position);
+        if first_position != draw.position {
+            let event = describe_repeated_id(first_position.0, draw.position.0, &request.id);
+            self.add_finding(
+                Finding::new(FindingName::RepeatedDrawId, [first_position.0, draw.position.0], event),
+                draw,
+            );
+        }
+        let Some(scope) = scope else { return };
+        self.remove_ready_draws(draw.height);
         self.ready_heights.insert((ready_height, scope));
         let pending = self.pending.entry(scope).or_default();
         let first = pending.iter().find(|first| is_redraw(first, &second, draw.due_round)).copied();
@@ -70,8 +94,11 @@ impl LogInspector {
             pending.push(second);
         }
         if let Some(first) = first {
-            let draws = [first, second].map(|draw| (draw.position, draw.summary.round));
-            self.add_finding(create_redraw_finding(draws[0], draws[1]), draw);
+            let [first, second] = [first, second].map(|draw| (draw.position.0, draw.round.0));
+            self.add_finding(
+                Finding::new(FindingName::Redraw, [first.0, second.0], describe_redraw(first, second)),
+                draw,
+            );
         }
     }
 
@@ -85,7 +112,7 @@ impl LogInspector {
             && !self.settings.ignore.contains(&finding.name)
         {
             (finding.kind, finding.key) = (Some(fields.kind.into()), fields.key.map(Into::into));
-            finding.records.push(format_record(draw.position, draw.height, draw.text));
+            finding.records.push(format_record(draw.position.0, draw.height.0, draw.text));
             self.list.add_finding(finding);
         }
     }
@@ -109,9 +136,9 @@ impl LogInspector {
 fn is_redraw(first: &PendingDraw, second: &PendingDraw, due_round: Option<Round>) -> bool {
     let is_overtaken = first.ready_height.0.saturating_sub(second.ready_height.0) > MAX_REORDER_HEIGHT_COUNT;
     let is_overdue = due_round.map_or(is_overtaken, |due_round| {
-        due_round > first.summary.round || (due_round == first.summary.round && is_overtaken)
+        due_round > first.round || (due_round == first.round && is_overtaken)
     });
     is_overdue
-        && second.summary.is_repetition_of(&first.summary)
-        && second.summary.id_hash == first.summary.id_hash
+        && second.round > first.round
+        && (second.id_hash, second.shape_hash) == (first.id_hash, first.shape_hash)
 }

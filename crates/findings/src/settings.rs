@@ -9,7 +9,7 @@ use serde_json::value::RawValue;
 use wildgate_payload::RecordFields;
 use wildgate_trace::{FORMAT_VERSION, Header, RecordSummary};
 
-use crate::{FindingName, compute_fingerprint};
+use crate::FindingName;
 
 const DEFAULT_TRACE_LIMIT: ByteSize = ByteSize::mib(64);
 
@@ -93,7 +93,7 @@ impl FindingSettings {
     pub(crate) fn hash_scope_value(&self, fields: &RecordFields) -> Option<u64> {
         let text = self.scope.iter().find_map(|pointer| resolve_pointer(fields.data.get(), pointer))?;
         let normalized = serde_json::from_str::<serde_json::Value>(text).map(|value| value.to_string());
-        Some(compute_fingerprint(normalized.as_deref().unwrap_or(text).as_bytes()))
+        Some(xxhash_rust::xxh3::xxh3_64(normalized.as_deref().unwrap_or(text).as_bytes()))
     }
 }
 

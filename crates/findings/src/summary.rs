@@ -1,12 +1,14 @@
 //! What the trace keeps of a write's records.
 
+use std::hash::{Hash, Hasher};
+
 use wildgate_payload::{Record, RecordFields, read_labels};
 use wildgate_trace::{Draw, Fingerprint, RecordSummary, RoundTiming, SmolStr};
 use wildgate_types::{Digest, Round};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
-use crate::draw::hash_value;
+use crate::FindingSettings;
 use crate::finding::{MAX_RECORD_COUNT, cut_record};
-use crate::{FindingSettings, compute_fingerprint};
 
 /// The records of one write that have their text: the first `MAX_RECORD_COUNT` of each kind, up to this many.
 const MAX_TEXT_COUNT: usize = 16;
@@ -14,6 +16,13 @@ const MAX_TEXT_COUNT: usize = 16;
 /// The `RecordSummary::hash` of the record with `leaf_hash`.
 pub fn convert_leaf_hash(leaf_hash: Digest) -> Fingerprint {
     Fingerprint(std::array::from_fn(|index| leaf_hash.0[index]))
+}
+
+/// It is equal on the machines of a network.
+pub(crate) fn hash_value(value: impl Hash) -> u64 {
+    let mut hasher = Xxh3Default::new();
+    value.hash(&mut hasher);
+    hasher.finish()
 }
 
 /// `label` is a member of canonical text, such as `"kind":"bet"`.
@@ -46,7 +55,7 @@ pub fn summarize_records(
                 id: request.id.as_str().into(),
                 round: request.round.0,
                 parameter_hash: hash_value((&request.kind, request.count)).into(),
-                data_hash: compute_fingerprint(fields.data.get().as_bytes()).into(),
+                data_hash: xxh3_64(fields.data.get().as_bytes()).into(),
                 timing: get_timing(request.round),
             }))
         };

@@ -12,22 +12,28 @@ use crate::request_faults::{
 };
 
 /// `wildgate run` around a command that exits when its input is closed.
-struct Run {
-    network: TestNetwork,
+pub struct Run {
+    pub network: TestNetwork,
     directory: TempDir,
     child: Child,
 }
 
-struct RunResult {
-    network: TestNetwork,
-    exit_code: i32,
-    error_text: String,
-    report: Value,
+pub struct RunResult {
+    pub network: TestNetwork,
+    pub directory: TempDir,
+    pub exit_code: i32,
+    pub error_text: String,
+    pub report: Value,
     junit: String,
 }
 
 impl Run {
-    fn start(network: TestNetwork, scenario: &str, options: &[&str]) -> Self {
+    pub fn start(network: TestNetwork, scenario: &str, options: &[&str]) -> Self {
+        Self::start_script(network, scenario, options, "true")
+    }
+
+    /// The command ends with `last_command`.
+    pub fn start_script(network: TestNetwork, scenario: &str, options: &[&str], last_command: &str) -> Self {
         let directory = TempDir::new().unwrap();
         std::fs::write(
             directory.path().join("scenario.toml"),
@@ -36,13 +42,16 @@ impl Run {
         .unwrap();
         let mut command =
             network.create_command(&["run", "--scenario", "scenario.toml", "--report-dir", "."]);
-        command.args(options).args(["--", "sh", "-c", "touch started; cat"]).current_dir(&directory);
+        command
+            .args(options)
+            .args(["--", "sh", "-c", &format!("touch started; cat; {last_command}")])
+            .current_dir(&directory);
         let child = command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         wait_until("the command has started", || directory.path().join("started").exists());
         Self { network, directory, child }
     }
 
-    fn finish(self) -> RunResult {
+    pub fn finish(self) -> RunResult {
         let output = self.child.wait_with_output().unwrap();
         let read_file = |name| std::fs::read_to_string(self.directory.path().join(name)).unwrap();
         RunResult {
@@ -51,12 +60,21 @@ impl Run {
             error_text: String::from_utf8(output.stderr).unwrap(),
             report: serde_json::from_str(&read_file("report.json")).unwrap(),
             junit: read_file("junit.xml"),
+            directory: self.directory,
         }
     }
 }
 
-/// The name, the positions and the fault's type of each finding in `report`.
+/// The name, the positions and the fault's type of each proven finding in `report`.
 pub fn summarize_findings(report: &Value) -> Value {
+    summarize_list(&report["findings"])
+}
+
+pub fn summarize_suspected(report: &Value) -> Value {
+    summarize_list(&report["suspected_findings"])
+}
+
+fn summarize_list(findings: &Value) -> Value {
     let summarize = |finding: &Value| {
         json!([
             finding["name"],
@@ -64,7 +82,13 @@ pub fn summarize_findings(report: &Value) -> Value {
             finding["fault"].as_str().and_then(|fault| fault.split(' ').next())
         ])
     };
-    report["findings"].as_array().unwrap().iter().map(summarize).collect()
+    findings.as_array().unwrap().iter().map(summarize).collect()
+}
+
+pub fn wait_for_outcome(network: &TestNetwork, position: u64) {
+    wait_until("the draw is ready", || {
+        network.get_json(&format!("/v1/draws/{position}?wait=1s"))["status"] == "ready"
+    });
 }
 
 pub fn lose_write(network: &TestNetwork, idempotency_key: &str, record: &Value) {
@@ -80,6 +104,7 @@ fn defective_app_gets_every_finding_in_every_report() {
     save_record(network, "second key", &create_bet("a", 1));
     lose_write(network, "abandoned", &create_bet("a", 2));
     network.start_fault(json!({"type": "withhold_round", "count": 1}));
+    network.start_fault(json!({"type": "delay_receipt", "count": 1}));
     let draw = create_draw(network, "a", "1");
     save_record(network, "draw", &draw);
     save_record(network, "late bet", &create_bet("a", 3));
@@ -87,10 +112,11 @@ fn defective_app_gets_every_finding_in_every_report() {
     wait_until("the round is overdue", || {
         network.get_json("/drand/public/latest")["round"].as_u64() > draw["draw"]["round"].as_u64()
     });
-    save_record(network, "redraw", &create_draw(network, "a", "1"));
+    wait_for_outcome(network, save_record(network, "redraw", &create_draw(network, "a", "1")));
+    get_json(&format!("{}/v1/heights", network.read_descriptor().validators[1].url));
     get_json(&format!("{}/public/latest", network.read_descriptor().operators[1].url));
 
-    let RunResult { network, exit_code, error_text, report, junit } = run.finish();
+    let RunResult { network, exit_code, error_text, report, junit, .. } = run.finish();
     let expected = json!([
         ["unverified_read", [], null],
         ["duplicate_write", [0, 1], "lose_response"],
@@ -100,7 +126,12 @@ fn defective_app_gets_every_finding_in_every_report() {
         ["bet_after_draw", [3, 4], null],
     ]);
     assert_eq!((exit_code, summarize_findings(&report)), (4, expected), "{error_text}");
-    assert!(error_text.contains("6 findings about your app, so --fail-on-findings fails it"), "{error_text}");
+    assert_eq!(summarize_suspected(&report), json!([["unverified_read", [], null]]));
+    assert!(
+        error_text
+            .contains("6 findings and 1 suspected finding about your app, so --fail-on-findings fails it"),
+        "{error_text}"
+    );
     assert!(error_text.contains(r#"Idempotency-Key "abandoned", position 2"#), "{error_text}");
     for finding in report["findings"].as_array().unwrap() {
         let [name, detail] = ["name", "detail"].map(|field| finding[field].as_str().unwrap());
@@ -162,8 +193,8 @@ fn correct_app_gets_no_finding() {
 }
 
 #[test]
-fn second_draw_is_a_redraw_only_if_the_app_waited_for_the_first() {
-    let run = Run::start(TestNetwork::new(), "faults = [{type = 'withhold_round'}]", &[]);
+fn second_draw_is_a_proven_redraw_only_if_the_app_stops_requesting_the_first() {
+    let run = Run::start(TestNetwork::new(), "faults = [{type = 'withhold_round', count = 3}]", &[]);
     let network = &run.network;
     let keys = ["awaited together", "read by position", "read in a list"];
     let first_draws = keys.map(|key| {
@@ -177,15 +208,16 @@ fn second_draw_is_a_redraw_only_if_the_app_waited_for_the_first() {
         network.get_json("/v1/status")["next_draw_round"].as_u64().unwrap()
             > first_draws[2]["draw"]["round"].as_u64().unwrap() + 4
     });
-    for key in keys {
-        save_record(network, &format!("{key} again"), &create_draw(network, key, "2"));
-    }
+    let positions =
+        keys.map(|key| save_record(network, &format!("{key} again"), &create_draw(network, key, "2")));
     network.get_json("/v1/draws/0");
-    network.get_json("/v1/draws");
+    positions.into_iter().for_each(|position| wait_for_outcome(network, position));
+    let report = run.finish().report;
     assert_eq!(
-        summarize_findings(&run.finish().report),
+        summarize_findings(&report),
         json!([["redraw", [1, 4], "withhold_round"], ["redraw", [2, 5], "withhold_round"]])
     );
+    assert_eq!(summarize_suspected(&report), json!([["redraw", [0, 3], "withhold_round"]]));
 }
 
 #[test]
@@ -238,20 +270,56 @@ fn write_that_is_being_retried_at_the_exit_is_not_abandoned() {
 }
 
 #[test]
-fn exit_right_after_a_lost_receipt_does_not_pass() {
-    let run = Run::start(TestNetwork::new(), "", &["--fail-on-findings", "--fail-on-inconclusive"]);
+fn suspected_finding_is_in_every_report_and_fails_a_run_only_on_request() {
+    for (option, expected_exit_code) in [("--fail-on-findings", 0), ("--fail-on-findings=suspected", 4)] {
+        let run = Run::start(TestNetwork::new(), "", &[option, "--fail-on-inconclusive"]);
+        lose_write(&run.network, "a", &create_bet("a", 1));
+        run.network.get_json("/v1/records");
+        let RunResult { exit_code, error_text, report, junit, directory, .. } = run.finish();
+        let expected = json!([["abandoned_write", [0], "lose_response"]]);
+        assert_eq!((exit_code, summarize_suspected(&report)), (expected_exit_code, expected), "{error_text}");
+        assert_eq!(
+            (&report["finding_counts"], &report["suspected_counts"]),
+            (&json!({}), &json!({"abandoned_write": 1}))
+        );
+        let html = std::fs::read_to_string(directory.path().join("report.html")).unwrap();
+        assert!(
+            error_text.contains("findings about the app: 0; suspected: 1")
+                && html.contains("The run has 1 suspected finding")
+        );
+        let open_fact = report["suspected_findings"][0]["open_fact"].as_str().unwrap();
+        assert!([&error_text, &junit, &html].iter().all(|text| text.contains(open_fact)), "{open_fact}");
+        assert_eq!(
+            (junit.contains("<failure"), junit.contains("wildgate.suspected_finding")),
+            (exit_code == 4, true)
+        );
+    }
+}
+
+#[test]
+fn exit_right_after_a_lost_receipt_does_not_pass_in_silence() {
+    let run = Run::start(TestNetwork::new(), "", &["--fail-on-findings=suspected"]);
     lose_write(&run.network, "a", &create_bet("a", 1));
-    let RunResult { exit_code, report, .. } = run.finish();
-    // On a busy machine the exit can be late enough for `abandoned_write`.
-    let result = (exit_code, report["unchecked_request_count"].as_u64().unwrap());
-    assert!([(3, 1), (4, 0)].contains(&result), "{report}");
+    // On a busy machine the exit can be late enough to prove it.
+    let RunResult { exit_code, error_text, .. } = run.finish();
+    assert!(exit_code == 4 && error_text.contains("abandoned_write (1)"), "{error_text}");
+}
+
+#[test]
+fn spectator_hides_no_duplicate_of_a_write_that_is_saved_late() {
+    let run = Run::start(TestNetwork::new(), "faults = [{type = 'save_late', count = 1, delay = '1h'}]", &[]);
+    assert_eq!(attempt_write(&run.network, "first key", &create_bet("a", 1)), 504);
+    assert_eq!(run.network.get_json("/v1/records")["records"], json!([]));
+    save_record(&run.network, "second key", &create_bet("a", 1));
+    wait_until("the spectator has both", || run.network.get_json("/v1/records")["records"][1].is_object());
+    assert_eq!(summarize_findings(&run.finish().report), json!([["duplicate_write", [0, 1], "save_late"]]));
 }
 
 #[test]
 fn findings_fail_a_run_only_on_request_and_can_be_ignored() {
     let run = Run::start(TestNetwork::new(), "[findings]\nignore = ['unverified-read']", &[]);
     lose_write(&run.network, "a", &create_bet("a", 1));
-    get_json(&format!("{}/public/1", run.network.read_descriptor().operators[0].url));
+    get_json(&format!("{}/v1/heights", run.network.read_descriptor().validators[0].url));
     assert_eq!(run.network.run_command(&["findings"]).status.code(), Some(4));
     let result = run.finish();
     assert_eq!(

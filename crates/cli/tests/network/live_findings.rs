@@ -1,13 +1,12 @@
 //! The findings of a running network, beside other traffic. The test itself is the app.
 
 use std::io::Read;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use reqwest::blocking::Response;
 use serde_json::{Value, json};
 
-use crate::findings::{lose_write, summarize_findings};
+use crate::findings::{lose_write, summarize_findings, summarize_suspected, wait_for_outcome};
 use crate::harness::*;
 use crate::request_faults::{attempt_write, create_bet, create_draw, post_record, save_record};
 
@@ -30,12 +29,6 @@ fn read_control(network: &TestNetwork, path: &str) -> Response {
         .unwrap()
 }
 
-fn wait_for_outcome(network: &TestNetwork, position: u64) {
-    wait_until("the draw is ready", || {
-        network.get_json(&format!("/v1/draws/{position}?wait=1s"))["status"] == "ready"
-    });
-}
-
 #[test]
 fn consumers_the_dashboard_and_other_reads_hide_no_finding() {
     let network = &TestNetwork::start(&["--validators", "4"]);
@@ -44,35 +37,23 @@ fn consumers_the_dashboard_and_other_reads_hide_no_finding() {
         .get(format!("{}/v1/records/stream?key=a", descriptor.gateway_url))
         .send()
         .unwrap();
-    let is_finished = AtomicBool::new(false);
-    let list = std::thread::scope(|scope| {
-        scope.spawn(|| {
-            let mut position = json!(0);
-            for _ in (0..1_200).take_while(|_| !is_finished.load(Ordering::Relaxed)) {
-                position =
-                    network.get_json(&format!("/v1/records?key=a&from={position}"))["next_position"].take();
-                std::thread::sleep(Duration::from_millis(50));
-            }
-        });
-        lose_write(network, "first key", &create_bet("a", 1));
-        stream.read_exact(&mut [0]).unwrap();
-        lose_write(network, "abandoned", &create_bet("b/1", 2));
-        assert!(read_control(network, "/dashboard/gateway/records?from=0").text().unwrap().contains("b/1"));
-        save_record(network, "second key", &create_bet("a", 1));
-        for validator in &descriptor.validators {
-            get_json(&format!("{}/v1/records?from=2", validator.url));
-        }
-        // It reads the whole log back.
-        network.run_successfully(&["bench", "--duration", "1s", "--rate", "200", "--readers"]);
-        let list = list_findings(network, &[]);
-        is_finished.store(true, Ordering::Relaxed);
-        list
-    });
-    let expected =
-        json!([["duplicate_write", [0, 2], "lose_response"], ["abandoned_write", [1], "lose_response"]]);
-    assert_eq!(summarize_findings(&list), expected);
+    lose_write(network, "first key", &create_bet("a", 1));
+    stream.read_exact(&mut [0]).unwrap();
+    lose_write(network, "abandoned", &create_bet("b/1", 2));
+    assert!(read_control(network, "/dashboard/gateway/records?from=0").text().unwrap().contains("b/1"));
+    network.get_json("/v1/records?key=a");
+    save_record(network, "second key", &create_bet("a", 1));
+    for validator in &descriptor.validators {
+        get_json(&format!("{}/v1/records?from=2", validator.url));
+    }
+    // It reads the whole log back.
+    network.run_successfully(&["bench", "--duration", "1s", "--rate", "200", "--readers"]);
+    let list = list_findings(network, &[]);
+    assert_eq!(summarize_findings(&list), json!([["abandoned_write", [1], "lose_response"]]));
+    // The consumer's page may be the writer's lookup.
+    assert_eq!(summarize_suspected(&list), json!([["duplicate_write", [0, 2], "lose_response"]]));
 
-    let finding = &list["findings"][1];
+    let finding = &list["findings"][0];
     assert_eq!(["key", "kind", "idempotency_key"].map(|name| &finding[name]), ["b/1", "bet", "abandoned"]);
     let record: Value = serde_json::from_str(finding["records"][0].as_str().unwrap()).unwrap();
     assert_eq!((&record["position"], &record["data"]), (&json!(1), &json!({"amount": 2})));
@@ -89,14 +70,14 @@ fn consumers_the_dashboard_and_other_reads_hide_no_finding() {
     assert_eq!(names, json!([["unverified_read", [0], null]]));
 
     let mut list = list_findings(network, &[]);
-    list["format_version"] = 1.into();
+    list["format_version"] = 2.into();
     network.run_successfully(&["down"]);
     let stored = std::fs::read(network.get_data_dir().join("logs/observations/findings.json")).unwrap();
     assert_eq!(serde_json::from_slice::<Value>(&stored).unwrap(), list);
 }
 
 #[test]
-fn reads_through_a_trusting_gateway_resolve_their_writes() {
+fn reads_through_a_trusting_gateway_leave_their_writes_suspected() {
     let network = &TestNetwork::start_scenario("validators = 4\ntrusted_validator = 1");
     for key in ["page", "stream", "unread"] {
         lose_write(network, key, &create_bet(key, 1));
@@ -112,7 +93,11 @@ fn reads_through_a_trusting_gateway_resolve_their_writes() {
         }
     }
     let expected = json!([["abandoned_write", [2], "lose_response"]]);
-    assert_eq!(summarize_findings(&list_findings(network, &[])), expected);
+    let list = list_findings(network, &[]);
+    assert_eq!(
+        (summarize_findings(&list), &list["suspected_counts"]),
+        (expected, &json!({"abandoned_write": 2}))
+    );
 }
 
 #[test]
@@ -121,6 +106,7 @@ fn late_bet_is_found_at_once_on_a_resumed_network() {
     network.run_successfully(&["down"]);
     network.run_successfully(&["up", "--detach"]);
     network.start_fault(json!({"type": "withhold_round"}));
+    network.start_fault(json!({"type": "delay_receipt", "count": 1}));
     save_record(network, "draw", &create_draw(network, "a", "1"));
     save_record(network, "late bet", &create_bet("a", 1));
     assert_eq!(list_findings(network, &[])["finding_counts"], json!({"bet_after_draw": 1}));
@@ -134,7 +120,7 @@ fn requests_to_another_gateway_count() {
     let save_elsewhere =
         |key, record| assert_eq!(post_record(&other_url, key, &record, TIMEOUT).unwrap().status(), 200);
     lose_write(network, "bet", &create_bet("a", 1));
-    save_elsewhere("bet", create_bet("a", 1));
+    save_elsewhere("other key", create_bet("a", 1));
     save_record(network, "draw", &create_draw(network, "b", "1"));
     wait_until("the other gateway has the draw", || {
         get_json(&format!("{other_url}/v1/draws"))["draws"] != json!([])
@@ -176,7 +162,7 @@ fn tight_loop_is_a_retry_storm_and_equal_requests_of_many_clients_are_not() {
     network.start_fault(json!({"type": "refuse_read", "retry_after": "60s"}));
     let url = network.read_descriptor().gateway_url;
     let heartbeat = json!({"kind": "heartbeat", "data": 1});
-    for index in 0..60 {
+    for index in 0..110 {
         for (key, record) in [
             ("storm", create_bet("a", 1)),
             (&index.to_string(), create_bet("b", 1)),
@@ -191,7 +177,7 @@ fn tight_loop_is_a_retry_storm_and_equal_requests_of_many_clients_are_not() {
     assert_eq!(["key", "idempotency_key"].map(|name| &list["findings"][0][name]), ["a", "storm"]);
 
     let connection = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
-    for _ in 0..200 {
+    for _ in 0..501 {
         assert!(
             connection
                 .get(format!("{url}/v1/records?key=c"))
@@ -209,24 +195,21 @@ fn tight_loop_is_a_retry_storm_and_equal_requests_of_many_clients_are_not() {
 }
 
 #[test]
-fn gateway_that_does_not_answer_leaves_the_requests_unchecked() {
+fn findings_need_no_answer_from_a_gateway() {
     let network = &TestNetwork::start(&["--validators", "4"]);
-    let pid = network.read_descriptor().gateways[0].pid.unwrap();
-    stop_process(pid);
-    let output = network.run_command(&["findings"]);
-    send_signal(pid, rustix::process::Signal::CONT);
-    assert_eq!(output.status.code(), Some(3), "{}", String::from_utf8_lossy(&output.stdout));
-    assert_eq!(list_findings(network, &[])["unchecked_request_count"], 0);
-}
-
-#[test]
-fn gateway_that_does_not_answer_at_the_stop_counts_as_unchecked() {
-    let network = TestNetwork::start(&["--validators", "4"]);
-    let pid = network.read_descriptor().gateways[0].pid.unwrap();
-    stop_process(pid);
+    for key in ["first key", "second key"] {
+        save_record(network, key, &create_draw(network, "a", "1"));
+    }
+    stop_process(network.read_descriptor().gateways[0].pid.unwrap());
+    let list = list_findings(network, &[]);
     network.run_successfully(&["down"]);
     let stored = std::fs::read(network.get_data_dir().join("logs/observations/findings.json")).unwrap();
-    assert_eq!(serde_json::from_slice::<Value>(&stored).unwrap()["unchecked_request_count"], 1);
+    for list in [list, serde_json::from_slice(&stored).unwrap()] {
+        assert_eq!(
+            (&list["finding_counts"], &list["unchecked_request_count"]),
+            (&json!({"repeated_draw_id": 1}), &json!(0))
+        );
+    }
 }
 
 #[test]

@@ -39,6 +39,7 @@ mod sandboxes;
 mod shard_requests;
 mod stored_logs;
 mod suite_faults;
+mod trace_commands;
 mod validator_api;
 mod verify;
 mod writes;

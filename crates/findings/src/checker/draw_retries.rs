@@ -153,9 +153,8 @@ impl DrawRetries {
         for ((name, key), breach) in &self.breaches {
             let Some(last) = breach.requests.last() else { continue };
             report.add_finding((*name, breach.open_fact), key.as_deref(), |context| {
-                let (record, first_end) = (&last.list_records()[breach.index], breach.requests[0].end.get());
-                let fault =
-                    first_end.filter(|end| end.is_outcome_unknown()).and_then(|end| end.response.fault);
+                let (record, fault) =
+                    (&last.list_records()[breach.index], breach.requests[0].get_loss_fault());
                 Description {
                     name: *name,
                     event: breach.event,

@@ -21,7 +21,7 @@ use super::exchange::{Bounds, End, Exchange, Read, Route};
 use super::hash_value;
 use super::report::{Description, MISSING_ENTRIES, OpenFact, Report};
 use super::{MILLISECOND_US, SECOND_US};
-use crate::draw::{describe_redraw, describe_repeated_id};
+use crate::finding::{describe_redraw, describe_repeated_id};
 use crate::{Finding, FindingName};
 
 /// A draw is overdue this long after it is saved and its round is due, or half as long once the next round is due.
@@ -390,11 +390,18 @@ impl DrawTable {
                     let [earlier, later] =
                         [second.position.min(*first_position), second.position.max(*first_position)];
                     let event = describe_repeated_id(earlier, later, &second.get_draw().id);
-                    let fault = first.as_ref().and_then(|first| first.exchange.end.get()?.response.fault);
+                    let fault = first.as_ref().and_then(|first| first.exchange.get_loss_fault());
                     let finding = (FindingName::RepeatedDrawId, event, vec![earlier, later]);
+                    let mut finding = second.create_finding(finding, &Vec::from_iter(first), context);
+                    let time_us = second.exchange.time_us;
+                    if let Some(draw) =
+                        self.draws.get(first_position).filter(|draw| draw.get_ready_time() > time_us)
+                    {
+                        finding = draw.complete_finding(finding, time_us, context);
+                    }
                     Finding {
-                        fault: fault.and_then(|id| context.describe_fault(id)),
-                        ..second.create_finding(finding, &Vec::from_iter(first), context)
+                        fault: fault.and_then(|id| context.describe_fault(id)).or(finding.fault),
+                        ..finding
                     }
                 },
             );
@@ -468,6 +475,11 @@ impl SavedDraw {
         }
     }
 
+    /// The latest time at which it became ready.
+    fn get_ready_time(&self) -> u64 {
+        self.readiness.map_or(u64::MAX, |readiness| readiness.time.latest_us)
+    }
+
     fn add_successor(&mut self, second: &SavedDraw, arrival: Bounds, earliest_us: u64) {
         let [first_draw, second_draw] = [&self.record, &second.record].map(LoggedRecord::get_draw);
         let is_same_operation = self.record.exchange.shares_operation(&second.record.exchange);
@@ -485,7 +497,7 @@ impl SavedDraw {
             });
         let overdue_us = next_due_us
             .clamp(self.due_us.saturating_add(OVERDUE_US / 2), self.due_us.saturating_add(OVERDUE_US));
-        let ready_us = self.readiness.map_or(u64::MAX, |readiness| readiness.time.latest_us);
+        let ready_us = self.get_ready_time();
         let may_be_overdue = arrival.latest_us.min(ready_us) >= overdue_us
             && earliest_us.saturating_add(super::ARRIVAL_TOLERANCE_US).min(arrival.latest_us) < ready_us;
         // If the app has requested the draw since its successor, it may give up on it with this one.
@@ -556,7 +568,7 @@ impl SavedDraw {
 
     fn may_be_abandoned(&self) -> bool {
         let end_us = self.waits.last.as_ref().and_then(|last| last.end.get()).map_or(0, |end| end.time_us);
-        let ready_us = self.readiness.map_or(u64::MAX, |readiness| readiness.time.latest_us);
+        let ready_us = self.get_ready_time();
         !self.waits.has_outcome
             && end_us.max(self.waits.requested_us).min(ready_us) >= self.due_us.saturating_add(OVERDUE_US)
     }

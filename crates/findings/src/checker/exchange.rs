@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::OnceLock;
 
-use wildgate_trace::{Delivery, Entry, Event, Node, RecordSummary, Request, Response, SmolStr};
+use wildgate_trace::{Delivery, Entry, Event, FaultId, Node, RecordSummary, Request, Response, SmolStr};
 
 use super::hash_value;
 
@@ -166,6 +166,11 @@ impl Exchange {
 
     pub fn get_idempotency_key(&self) -> Option<&str> {
         self.request.write.as_ref()?.idempotency_key.as_deref()
+    }
+
+    /// The fault that has left this attempt's outcome unknown.
+    pub fn get_loss_fault(&self) -> Option<FaultId> {
+        self.end.get().filter(|end| end.is_outcome_unknown())?.response.fault
     }
 
     fn list_parameters(&self) -> form_urlencoded::Parse<'_> {

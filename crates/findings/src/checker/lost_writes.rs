@@ -348,14 +348,15 @@ impl LostWrite {
         }
     }
 
-    /// The app closed every attempt within `MIN_TIMEOUT_US`, although no fault delayed it.
+    /// The app closed every attempt within `MIN_TIMEOUT_US`, and no fault had lost the receipt or delayed it for long.
     fn is_cancelled(&self, context: &Context) -> bool {
-        let end = self.get_first_end();
-        end.response.status.is_none()
-            && !end.is_crash
+        let (End { time_us, response, is_crash, .. }, start_us) =
+            (self.get_first_end(), self.attempts[0].arrival.latest_us);
+        let is_brief = *time_us < start_us.saturating_add(MIN_DELAYED_WAIT_US) && response.receipt.is_none();
+        response.status.is_none()
+            && !is_crash
             && self.last_attempt.1 < self.attempts[0].arrival.earliest_us.saturating_add(MIN_TIMEOUT_US)
-            && end.response.fault.is_none()
-            && self.find_fault(context).is_none()
+            && (is_brief || (response.fault.is_none() && self.find_fault(context).is_none()))
     }
 
     /// The open fact that applies to both findings.

@@ -3,6 +3,7 @@
 mod bets;
 mod draws;
 mod files;
+mod log;
 mod model;
 mod reads;
 mod storms;

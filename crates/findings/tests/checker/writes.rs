@@ -152,6 +152,22 @@ fn timeout_is_abandoned_unlike_a_cancellation_and_names_only_a_fault_that_caused
 }
 
 #[test]
+fn brief_attempt_is_a_cancellation_although_a_fault_holds_it() {
+    for (wait_ms, expected) in [(300, vec![]), (500, list_abandoned(Proven))] {
+        let mut trace = Trace::new();
+        let sent = trace.send_write(Some("first"), &create_bets(&[1]));
+        trace.advance_time(wait_ms);
+        trace.end_request(
+            sent,
+            Response { delivery: Delivery::Lost, fault: Some(FAULT_ID), ..Response::default() },
+        );
+        let receipt = trace.commit_write(sent);
+        trace.report_saved(sent, receipt);
+        assert_eq!(trace.finish_app(), expected);
+    }
+}
+
+#[test]
 fn duplicate_needs_every_record_again() {
     let list_findings = |lost: &[u32], copies: &[u32]| {
         let (mut trace, _) = lose_first_bets(lost);

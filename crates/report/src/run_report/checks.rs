@@ -98,8 +98,7 @@ pub(super) fn check_command(exit_code: i32, interruption: Option<Interruption>) 
 pub(super) fn check_findings(findings: &FindingList) -> Option<Check> {
     let count = format_count(Some(findings.unchecked_request_count).filter(|count| *count > 0)?, "request");
     let detail = format!(
-        "at least {count} could not be checked: the command exited right after a lost receipt and without a retry, \
-         a gateway did not answer, or too many were suspect"
+        "at least {count} could not be checked: a part of the trace was lost with a machine or in a full buffer"
     );
     let check = Check::new(CheckKind::Finding, "requests", Verdict::Inconclusive, detail);
     Some(check.with_reason("The run could not check all requests for findings"))

@@ -1,9 +1,12 @@
+//! The findings from a log alone.
+
 use serde_json::{Value, json};
 use wildgate_findings::FindingName::*;
 use wildgate_findings::{FindingList, LogInspector, LoggedDraw};
+use wildgate_payload::Record;
 use wildgate_types::{Height, Position, Round};
 
-use crate::network::{create_draw, parse_record, summarize_list};
+use crate::trace::{Proven, create_draw, summarize_list};
 
 /// Each draw has its due round and its ready height, and is saved one height above its position.
 fn inspect_log(draws: impl IntoIterator<Item = (Value, Option<u64>, Option<u64>)>) -> FindingList {
@@ -12,7 +15,7 @@ fn inspect_log(draws: impl IntoIterator<Item = (Value, Option<u64>, Option<u64>)
         inspector.inspect_draw(&LoggedDraw {
             position: Position(position),
             height: Height(position + 1),
-            text: parse_record(&record).as_bytes(),
+            text: Record::parse_json(record.to_string().as_bytes()).unwrap().as_bytes(),
             ready_height: ready_height.map(Height),
             due_round: due_round.map(Round),
         });
@@ -25,7 +28,7 @@ fn redraw_needs_an_overdue_draw_with_the_same_shape_and_id() {
     let is_redraw = |first_ready_height, second: Value, due_round| {
         let list =
             inspect_log([(create_draw("a", 5), Some(4), first_ready_height), (second, due_round, Some(20))]);
-        summarize_list(list).contains(&(Redraw, vec![0, 1]))
+        summarize_list(&list).contains(&(Proven, Redraw, vec![0, 1]))
     };
     assert!(is_redraw(Some(20), create_draw("a", 8), Some(6)));
     assert!(is_redraw(None, create_draw("a", 6), Some(5)));
@@ -47,5 +50,8 @@ fn merged_list_has_each_repeated_id_once() {
     let mut list = inspect_ids(&["x", "b", "b", "a"]);
     list.merge_group(RepeatedDrawId, &inspect_ids(&["a", "b", "b", "a"]));
     assert_eq!(list.count_findings(), 2);
-    assert_eq!(summarize_list(list), [(RepeatedDrawId, vec![0, 3]), (RepeatedDrawId, vec![1, 2])]);
+    assert_eq!(
+        summarize_list(&list),
+        [(Proven, RepeatedDrawId, vec![0, 3]), (Proven, RepeatedDrawId, vec![1, 2])]
+    );
 }
