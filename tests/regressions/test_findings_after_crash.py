@@ -8,6 +8,7 @@ import pytest
 
 from harness.conditions import require_setup, wait_until
 from harness.processes import send_signal
+from harness.verdicts import get_verdicts
 
 
 def wait_for_records(network, record_count, index):
@@ -33,8 +34,7 @@ def test_long_gateway_outage_forgets_lookup(start_run):
     time.sleep(63)
     run.end_fault(crash_id)
     run.wait_for_gateway()
-    report = run.finish_run()
-    assert (report["finding_counts"], report["unchecked_request_count"]) == ({}, 0)
+    assert get_verdicts(run.finish_run()) == {"suspected abandoned_write": 1}
 
 
 def test_cancelled_write_is_abandoned_after_crash(run):
@@ -62,8 +62,7 @@ def test_bet_after_failover_from_crashed_gateway(start_run, is_restarted):
         run.end_fault(crash_id)
         run.wait_for_gateway()
     run.save_records(key="bet", index=1)
-    report = run.finish_run()
-    assert (report["finding_counts"], report["unchecked_request_count"]) == ({}, 1)
+    assert get_verdicts(run.finish_run()) == {"suspected bet_after_draw": 1}
 
 
 def test_stopped_gateway_turns_lookup_into_poll(start_run):
@@ -79,12 +78,11 @@ def test_stopped_gateway_turns_lookup_into_poll(start_run):
     require_setup(run.get_json("/v1/records?key=table")["records"], "the lookup found no record")
     run.retry_write().require_body()
     time.sleep(3)
-    report = run.finish_run()
-    assert (report["finding_counts"], report["unchecked_request_count"]) == ({}, 0)
+    assert get_verdicts(run.finish_run()) == {"suspected duplicate_write": 1}
 
 
 def test_equal_record_before_crash_is_duplicate(start_network):
-    """The pause prevents an inquiry between the second bet and the crash, which would store the gateway's height."""
+    """The supervisor is paused, so it learns of the second bet and of the crash together."""
     network = start_network("gateways = 2")
     supervisor_pid = network.descriptor["supervisor_pid"]
     network.inject_fault("lose_response", mode="hang", count=1, gateways=[0])
@@ -108,8 +106,7 @@ def test_equal_record_before_crash_is_duplicate(start_network):
     require_setup(wait_until(restart_gateway, 60), "gateway 0 did not restart")
     require_setup(len(network.get_json("/v1/records?key=table")["records"]) == 2, "the lookup lacks a bet")
     time.sleep(3)
-    findings = network.call_control("/v1/findings?final=true").require_body()
-    assert (findings["finding_counts"], findings["unchecked_request_count"]) == ({}, 0)
+    assert network.list_verdicts(is_final=True) == {"suspected duplicate_write": 1}
 
 
 def test_bet_after_failover_from_other_machine(start_cluster):
@@ -120,8 +117,7 @@ def test_bet_after_failover_from_other_machine(start_cluster):
     require_setup(cluster.write_records(key="bet", index=1, timeout_s=1).status == 0, "the attempt got a response")
     cluster.save_draw("spin")
     cluster.save_records(key="bet")
-    findings = cluster.call_control("/v1/findings?final=true").require_body()
-    assert (findings["finding_counts"], findings["unchecked_request_count"]) == ({}, 1)
+    assert cluster.list_verdicts(is_final=True) == {"suspected bet_after_draw": 1}
 
 
 @pytest.mark.parametrize("is_read_back", [False, True])

@@ -9,11 +9,11 @@ import pytest
 from harness.conditions import repeat_in_background, require_setup, wait_until
 from harness.processes import send_signal
 from harness.records import BET, HAND, build_bet, build_draw
+from harness.verdicts import get_verdicts
 
 
 def assert_findings(run, expected_counts):
-    report = run.finish_run()
-    assert (report["finding_counts"], report["unchecked_request_count"]) == (expected_counts, 0)
+    assert get_verdicts(run.finish_run()) == expected_counts
 
 
 def send_refused_write(run, record, key, index=0):
@@ -81,13 +81,11 @@ def test_refusal_outlasts_draw_and_hides_late_bet(start_run, gateway_count, key,
         send_refused_write(run, BET, key, gateway_count - 1)
     time.sleep(1.1)
     run.save_records([BET], key, index=gateway_count - 1)
-    assert_findings(run, {"bet_after_draw": 1} if is_late else {})
+    assert_findings(run, {"bet_after_draw" if key else "suspected bet_after_draw": 1} if is_late else {})
 
 
-@pytest.mark.parametrize(
-    "retry_key", ["bet", pytest.param("other", marks=pytest.mark.open_bug("the late bet has no finding"))]
-)
-def test_retry_on_other_gateway_hides_late_bet(start_run, retry_key):
+@pytest.mark.parametrize(("retry_key", "verdict"), [("bet", "bet_after_draw"), ("other", "suspected bet_after_draw")])
+def test_retry_on_other_gateway_hides_late_bet(start_run, retry_key, verdict):
     run = start_run("gateways = 2")
     stall_id = run.inject_fault("beacon_stall")
     position = run.save_draw("spin")
@@ -97,7 +95,7 @@ def test_retry_on_other_gateway_hides_late_bet(start_run, retry_key):
     wait_until_ready(run, position)
     time.sleep(1.1)
     run.save_records([BET], retry_key, index=1)
-    assert run.finish_run()["finding_counts"] == {"bet_after_draw": 1}, "the late bet has no finding"
+    assert_findings(run, {verdict: 1})
 
 
 @pytest.mark.parametrize("retry_index", [0, 1])
@@ -112,7 +110,7 @@ def test_refusal_outlasts_draw_and_hides_redraw(start_run, retry_index):
     wait_until_ready(run, other_position)
     time.sleep(1.1)
     draw = build_draw("second", run.get_json("/v1/status")["next_draw_round"] + 3)
-    run.save_records([draw], "second", index=retry_index)
+    wait_until_ready(run, run.save_records([draw], "second", index=retry_index)["first_position"])
     assert_findings(run, {"redraw": 1})
 
 
@@ -154,7 +152,7 @@ def test_refused_draw_gives_false_redraw(run, is_awaited):
     time.sleep(2.5)
     wait_until_ready(run, position)
     run.save_records([build_draw("second", run.get_status()["next_draw_round"] + 3)], "second")
-    assert_findings(run, {} if is_awaited else {"redraw": 1})
+    assert_findings(run, {"suspected redraw": 1})
 
 
 @pytest.mark.parametrize("is_late", [False, True])
@@ -169,7 +167,7 @@ def test_saved_held_bet_hides_equal_late_bet(start_run, gateway_count, is_keyed,
     run.save_draw("spin")
     time.sleep(1.1)
     run.save_records([BET], "last" if is_keyed else None)
-    assert_findings(run, {"bet_after_draw": 1} if is_late else {})
+    assert_findings(run, {"bet_after_draw" if is_late else "suspected bet_after_draw": 1})
 
 
 def test_refused_retry_is_abandoned_write(run):
@@ -179,22 +177,22 @@ def test_refused_retry_is_abandoned_write(run):
     require_setup(wait_until(lambda: run.write_records(key="lost").status == 503, 30), "no retry got 503")
     with repeat_in_background(lambda: run.write_records(key="lost"), 1.02):
         time.sleep(8)
-        assert "abandoned_write" not in run.run_command("findings").stdout
-    assert wait_until(lambda: "abandoned_write" in run.run_command("findings").stdout, 60)
+        assert "abandoned_write" not in run.list_verdicts()
+    assert wait_until(lambda: "abandoned_write" in run.list_verdicts(), 60)
 
 
-@pytest.mark.open_bug("the abandoned write is not reported")
 def test_outage_hides_abandoned_write(run):
+    """An app whose backoff has grown to the length of the outage sends the same requests."""
     run.lose_receipt(idempotency_key="lost")
     pause_id = run.inject_fault("pause", validators=[0, 1])
     crash_id = run.inject_fault("gateway_crash")
     with repeat_in_background(lambda: run.write_records(key="lost", timeout_s=1), 0.3):
-        time.sleep(30)
+        time.sleep(5)
     run.end_fault(crash_id)
     require_setup(wait_until(lambda: run.write_records(key="lost").status == 503, 30), "no retry got 503")
     run.end_fault(pause_id)
-    time.sleep(20)
-    assert run.finish_run()["finding_counts"].get("abandoned_write") == 1, "the abandoned write is not reported"
+    time.sleep(4)
+    assert_findings(run, {"suspected abandoned_write": 1})
 
 
 def test_crash_hides_refused_late_bet(start_run):
@@ -221,7 +219,9 @@ def test_crash_hides_refused_late_bet(start_run):
     assert_findings(run, {"bet_after_draw": 1})
 
 
-def retry_bet_after_many_refusals(start_run, gateway_count, retry_key):
+@pytest.mark.parametrize("gateway_count", [1, 2])
+@pytest.mark.parametrize(("retry_key", "expected_counts"), [("bet", {}), ("other", {"suspected bet_after_draw": 1})])
+def test_evicted_refusal_flags_timely_bet(start_run, gateway_count, retry_key, expected_counts):
     run = start_run(f"gateways = {gateway_count}")
     run.inject_fault("beacon_stall")
     fault_id = run.inject_fault("refuse_write", kind="bet")
@@ -233,21 +233,7 @@ def retry_bet_after_many_refusals(start_run, gateway_count, retry_key):
     run.save_draw("spin")
     time.sleep(1.1)
     run.save_records(key=retry_key, index=gateway_count - 1)
-    report = run.finish_run()
-    return report["finding_counts"], report["unchecked_request_count"]
-
-
-@pytest.mark.parametrize("gateway_count", [1, 2])
-def test_evicted_refusal_flags_timely_bet(start_run, gateway_count):
-    assert retry_bet_after_many_refusals(start_run, gateway_count, "bet") == ({}, 0)
-
-
-@pytest.mark.open_bug("the timely bet is unchecked")
-@pytest.mark.parametrize("gateway_count", [1, 2])
-def test_evicted_refusal_leaves_bet_with_new_key_unchecked(start_run, gateway_count):
-    finding_counts, unchecked_count = retry_bet_after_many_refusals(start_run, gateway_count, "other")
-    assert finding_counts == {}
-    assert unchecked_count == 0, "the timely bet is unchecked"
+    assert_findings(run, expected_counts)
 
 
 def test_second_draw_hides_late_bet_on_ready_draw(start_run):

@@ -22,6 +22,24 @@ pub(super) struct FirstAttempt {
     pub seen_height: u64,
 }
 
+impl FirstAttempt {
+    /// Of the call that has sent `exchange`.
+    pub fn new(exchange: &Exchange) -> Self {
+        let write = exchange.request.write.as_ref();
+        let age_ms =
+            i64::try_from(write.and_then(|write| write.call_age_ms).unwrap_or(0)).unwrap_or(i64::MAX);
+        let seen_height = write.and_then(|write| write.seen_height).unwrap_or(0);
+        Self { arrival: exchange.arrival.add_offset(age_ms.saturating_mul(-1_000)), seen_height }
+    }
+
+    pub fn select_earlier(self, other: Self) -> Self {
+        Self {
+            arrival: self.arrival.select_earlier(other.arrival),
+            seen_height: self.seen_height.min(other.seen_height),
+        }
+    }
+}
+
 pub(super) struct Write {
     pub first: FirstAttempt,
     /// The first attempt that ended without a confirmation, or waited in a pipeline, and whose records are known.
@@ -85,9 +103,7 @@ impl AttemptTable {
 
     pub fn start_attempt(&mut self, exchange: &Arc<Exchange>, settings: &FindingSettings) {
         let Some(request) = &exchange.request.write else { return };
-        let age_ms = i64::try_from(request.call_age_ms.unwrap_or(0)).unwrap_or(i64::MAX);
-        let arrival = exchange.arrival.add_offset(age_ms.saturating_mul(-1_000));
-        let first = FirstAttempt { arrival, seen_height: request.seen_height.unwrap_or(0) };
+        let first = FirstAttempt::new(exchange);
         let write =
             self.writes.entry(exchange.write_id).and_modify(|write| write.is_retried = true).or_insert(
                 Write {
@@ -96,14 +112,13 @@ impl AttemptTable {
                     receipt: None,
                     is_replay: false,
                     is_confirmed: false,
-                    is_retried: age_ms > 0,
+                    is_retried: request.call_age_ms > Some(0),
                     start_height: self.height,
                     open_count: 0,
                     expiry_us: exchange.time_us.saturating_add(RETRY_PERIOD_US),
                 },
             );
-        write.first.arrival = write.first.arrival.select_earlier(arrival);
-        write.first.seen_height = write.first.seen_height.min(first.seen_height);
+        write.first = write.first.select_earlier(first);
         match request.is_waiting {
             true => self.defer_attempt(exchange, settings),
             false => write.open_count += 1,

@@ -4,11 +4,12 @@
 use serde_json::Value;
 use wildgate_trace::{GapCause, RecordSummary};
 
+use super::ARRIVAL_TOLERANCE_US;
 use super::attempts::{AttemptTable, FirstAttempt, SavedWrite};
 use super::context::{Context, GAP_BACKOFF_US};
 use super::draws::{LoggedRecord, SavedDraw};
+use super::exchange::Exchange;
 use super::report::{OpenFact, Report};
-use super::{ARRIVAL_TOLERANCE_US, SECOND_US};
 use crate::FindingName;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,7 +32,7 @@ fn judge_attempt(FirstAttempt { arrival, seen_height }: FirstAttempt, draw: &Sav
     let is_pending = draw.readiness.is_none_or(|readiness| arrival.latest_us < readiness.time.earliest_us);
     // A bet on the next hand may follow the outcome at once.
     let is_ready = draw.readiness.is_some_and(|readiness| {
-        seen_height >= readiness.height
+        (seen_height >= readiness.height && readiness.height > draw.record.height)
             || (!is_pending
                 && arrival.earliest_us.saturating_add(ARRIVAL_TOLERANCE_US) >= readiness.time.latest_us)
     });
@@ -65,6 +66,12 @@ impl Bet {
             .fold(self.first.arrival.earliest_us, u64::min)
     }
 
+    pub fn add_attempt(&mut self, exchange: &Exchange) {
+        if exchange.write_id == self.record.exchange.write_id {
+            self.first = self.first.select_earlier(FirstAttempt::new(exchange));
+        }
+    }
+
     fn judge_timing(&self, draw: &SavedDraw) -> Timing {
         let timing = judge_attempt(self.first, draw);
         match self.other_attempts.iter().all(|attempt| judge_attempt(*attempt, draw) == timing) {
@@ -93,16 +100,11 @@ impl Bet {
 
     /// `None` if it is timely.
     fn judge_bet(&self, draw: &SavedDraw, context: &Context) -> Option<OpenFact> {
-        let (exchange, timing) = (&self.record.exchange, self.judge_timing(draw));
+        let timing = self.judge_timing(draw);
         let start_us = self.first.arrival.earliest_us.saturating_sub(GAP_BACKOFF_US);
-        // A gateway records the requests of its pause when that ends.
-        let may_hide_attempt = context
-            .list_gaps(start_us..draw.closing_time.latest_us.saturating_add(ARRIVAL_TOLERANCE_US))
-            .any(|gap| {
-                gap.cause != GapCause::Pause
-                    || (gap.node != exchange.node
-                        && gap.times_us.end.saturating_add(SECOND_US) > exchange.time_us)
-            });
+        let end_us = draw.closing_time.latest_us.saturating_add(ARRIVAL_TOLERANCE_US);
+        let may_hide_attempt =
+            context.list_gaps(start_us..end_us).any(|gap| gap.cause != GapCause::Pause || gap.is_open());
         let records = [&self.record, &draw.record].map(LoggedRecord::get_summary);
         Some(match timing {
             Timing::Timely => return None,

@@ -22,6 +22,12 @@ pub(super) struct Gap {
     depth: u32,
 }
 
+impl Gap {
+    pub fn is_open(&self) -> bool {
+        self.depth > 0
+    }
+}
+
 struct Fault {
     description: String,
     effect: Option<FaultEffect>,
@@ -88,7 +94,7 @@ impl Context {
     fn start_gap(&mut self, node: Node, cause: GapCause, mut start_us: u64) {
         if cause == GapCause::Crash {
             // The requests that were waiting in the process's sockets are lost with it.
-            let open_gaps = self.gaps.iter_mut().filter(|gap| gap.node == node && gap.depth > 0);
+            let open_gaps = self.gaps.iter_mut().filter(|gap| gap.node == node && gap.is_open());
             for gap in open_gaps.filter(|gap| matches!(gap.cause, GapCause::Pause | GapCause::UnreadBytes)) {
                 (gap.depth, gap.times_us.end) = (0, start_us);
                 start_us = start_us.min(gap.times_us.start);
@@ -108,7 +114,7 @@ impl Context {
 
     fn end_gap(&mut self, node: Node, cause: GapCause, end_us: u64) {
         if let Some(gap) =
-            self.gaps.iter_mut().rfind(|gap| (gap.node, gap.cause) == (node, cause) && gap.depth > 0)
+            self.gaps.iter_mut().rfind(|gap| (gap.node, gap.cause) == (node, cause) && gap.is_open())
         {
             gap.depth -= 1;
             gap.times_us.end = if gap.depth == 0 { end_us } else { OPEN_END_US };
@@ -127,12 +133,12 @@ impl Context {
     /// A gateway that is still paused may be on a machine whose entries have not arrived.
     pub fn may_lack_entries(&self, times_us: Range<u64>) -> bool {
         self.list_gaps(times_us)
-            .any(|gap| gap.cause == GapCause::LostEntries || (gap.cause == GapCause::Pause && gap.depth > 0))
+            .any(|gap| gap.cause == GapCause::LostEntries || (gap.cause == GapCause::Pause && gap.is_open()))
     }
 
     /// The earliest start of a gateway's pause that has not ended.
     pub fn find_pause_start(&self) -> Option<u64> {
-        let open_gaps = self.list_gaps(OPEN_END_US - 1..OPEN_END_US);
+        let open_gaps = self.list_gaps(0..OPEN_END_US).filter(|gap| gap.is_open());
         open_gaps.filter(|gap| gap.cause == GapCause::Pause).map(|gap| gap.times_us.start).min()
     }
 

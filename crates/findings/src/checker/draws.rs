@@ -20,7 +20,7 @@ use super::context::Context;
 use super::exchange::{Bounds, End, Exchange, Read, Route};
 use super::hash_value;
 use super::report::{Description, MISSING_ENTRIES, OpenFact, Report};
-use super::{MILLISECOND_US, SECOND_US};
+use super::{ARRIVAL_TOLERANCE_US, MILLISECOND_US, SECOND_US};
 use crate::finding::{describe_redraw, describe_repeated_id};
 use crate::{Finding, FindingName};
 
@@ -161,6 +161,15 @@ fn list_draw_scopes(exchange: &Exchange) -> impl Iterator<Item = u64> {
     exchange.list_records().iter().filter(|record| record.draw.is_some()).filter_map(identify_scope)
 }
 
+/// Call it whenever the time of `draw.readiness` is set.
+fn mark_ready(scopes: &mut HashMap<u64, ScopeDraws>, draw: &SavedDraw) {
+    if let Some(scope) = identify_scope(draw.record.get_summary()).and_then(|scope| scopes.get_mut(&scope)) {
+        scope.pending.remove(&draw.record.position);
+        scope.ready_us = scope.ready_us.max(draw.get_ready_time());
+        scope.ready.push_back((scope.ready_us, draw.record.position));
+    }
+}
+
 impl DrawTable {
     pub fn add_commit(&mut self, height: u64, ready_rounds: &[u64], time: Bounds) {
         self.commit_times
@@ -180,19 +189,22 @@ impl DrawTable {
         for position in self.pending_by_round.remove(&round).unwrap_or_default() {
             let Some(draw) = self.draws.get_mut(&position) else { continue };
             draw.readiness = Some(readiness);
-            if let Some(scope) =
-                identify_scope(draw.record.get_summary()).and_then(|scope| self.scopes.get_mut(&scope))
-            {
-                scope.pending.remove(&position);
-                scope.ready_us = scope.ready_us.max(readiness.time.latest_us);
-                scope.ready.push_back((scope.ready_us, position));
-            }
+            mark_ready(&mut self.scopes, draw);
         }
     }
 
     pub fn start_attempt(&mut self, exchange: &Exchange) {
         for scope in list_draw_scopes(exchange) {
             self.scopes.entry(scope).or_default().unlocated_ids.insert(exchange.write_id);
+        }
+        // A gateway records the attempts of its pause when that ends, by when a retry may be saved elsewhere.
+        if exchange.arrival.earliest_us.saturating_add(ARRIVAL_TOLERANCE_US) < exchange.time_us {
+            let scopes =
+                exchange.list_records().iter().filter_map(|record| self.scopes.get(&identify_scope(record)?));
+            for position in scopes.flat_map(|scope| scope.list_positions(exchange.arrival.earliest_us)) {
+                let bets = self.draws.get_mut(&position).into_iter().flat_map(|draw| &mut draw.bets);
+                bets.for_each(|bet| bet.add_attempt(exchange));
+            }
         }
     }
 
@@ -341,8 +353,17 @@ impl DrawTable {
             }
             // A proof does not say whether its draw is pending, and a validator may lie.
             let is_ready = exchange.target.route != Route::Proof && !pending_positions.contains(position);
-            if is_ready && draw.readiness.is_none() && matches!(exchange.node, Node::Gateway(_)) {
-                rounds.insert(draw.record.get_draw().round);
+            match draw.readiness {
+                _ if !matches!(exchange.node, Node::Gateway(_)) => {}
+                None if is_ready => _ = rounds.insert(draw.record.get_draw().round),
+                // Its round was ready before it was saved, so it waits only for its cutoff, which no entry dates.
+                Some(Readiness { height, .. })
+                    if height <= draw.record.height && pending_positions.contains(position) =>
+                {
+                    draw.readiness = Some(Readiness { time: read.time, height });
+                    mark_ready(&mut self.scopes, draw);
+                }
+                _ => {}
             }
             if exchange.shares_operation(&draw.record.exchange) != Some(false) {
                 draw.waits.requested_us = draw.waits.requested_us.max(read.time.latest_us);
@@ -499,7 +520,7 @@ impl SavedDraw {
             .clamp(self.due_us.saturating_add(OVERDUE_US / 2), self.due_us.saturating_add(OVERDUE_US));
         let ready_us = self.get_ready_time();
         let may_be_overdue = arrival.latest_us.min(ready_us) >= overdue_us
-            && earliest_us.saturating_add(super::ARRIVAL_TOLERANCE_US).min(arrival.latest_us) < ready_us;
+            && earliest_us.saturating_add(ARRIVAL_TOLERANCE_US).min(arrival.latest_us) < ready_us;
         // If the app has requested the draw since its successor, it may give up on it with this one.
         let is_replaceable =
             self.successor.as_ref().is_none_or(|known| self.waits.requested_us > known.arrival.latest_us);

@@ -393,11 +393,9 @@ impl LostWrite {
     fn report_findings(&self, report: &mut Report) {
         let (context, attempt) = (report.context, &self.attempts[0]);
         let is_gateway_down = || {
-            context.list_gaps(u64::MAX - 1..u64::MAX).any(|gap| {
-                gap.node == attempt.node
-                    && gap.cause != GapCause::UnreadBytes
-                    && gap.times_us.start <= self.loss_time.latest_us
-            })
+            context
+                .list_gaps(0..self.loss_time.latest_us.saturating_add(1))
+                .any(|gap| gap.is_open() && gap.node == attempt.node && gap.cause != GapCause::UnreadBytes)
         };
         if self.receipt.is_none() && !(report.is_final && is_gateway_down()) {
             return;

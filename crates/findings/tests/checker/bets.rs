@@ -154,6 +154,26 @@ fn bet_that_waits_in_a_paused_gateway_until_the_draw_is_ready_is_suspected_witho
 }
 
 #[test]
+fn paused_gateway_leaves_a_bet_suspected_until_its_attempts_are_recorded() {
+    for (has_attempt, expected) in [(true, None), (false, Some(Proven))] {
+        let mut trace = Trace::new();
+        trace.start_gap(OTHER_GATEWAY, GapCause::Pause);
+        trace.advance_time(1_000);
+        trace.save_record(create_draw("a", 2));
+        trace.advance_time(100);
+        trace.save_records(Some("bet"), &create_bets(&[1]));
+        assert_eq!(trace.exit_app(), list_late_bet(Some(Suspected)));
+        trace.add_entry(OTHER_GATEWAY, Event::GapEnd { cause: GapCause::Pause });
+        if has_attempt {
+            trace.node = OTHER_GATEWAY;
+            trace.send_write(Some("bet"), &create_bets(&[1]));
+            trace.change_request(|request| (request.min_age_us, request.max_age_us) = (500_000, 510_000));
+        }
+        assert_eq!(trace.exit_app(), list_late_bet(expected));
+    }
+}
+
+#[test]
 fn bet_that_follows_the_outcome_at_once_is_timely() {
     let mut trace = save_first_draw();
     trace.advance_time(3_000);
@@ -334,15 +354,20 @@ fn ticket_of_a_scheduled_lottery_is_late_only_once_its_round_is_due() {
 }
 
 #[test]
-fn draw_on_a_round_that_is_ready_closes_no_bets() {
-    let mut trace = Trace::new();
-    let sent = trace.send_write(None, &[create_draw("a", 1)]);
-    trace.change_request(|request| {
-        request.write.as_mut().unwrap().records[0].draw.as_mut().unwrap().timing.is_ready = true
-    });
-    trace.complete_write(sent);
-    trace.save_record(create_bet("t", 1));
-    assert_eq!(trace.finish_app(), []);
+fn draw_on_a_round_that_is_ready_is_pending_only_while_a_gateway_says_so() {
+    for (is_pending, expected) in [(false, None), (true, Some(Proven))] {
+        let mut trace = Trace::new();
+        let sent = trace.send_write(None, &[create_draw("a", 1)]);
+        trace.change_request(|request| {
+            request.write.as_mut().unwrap().records[0].draw.as_mut().unwrap().timing.is_ready = true
+        });
+        trace.complete_write(sent);
+        let sent = trace.send_write(None, &create_bets(&[1]));
+        trace.serve_read("/v1/draws/0", 0..1, &Vec::from_iter(is_pending.then_some(0)));
+        trace.complete_write(sent);
+        trace.save_record(create_bet("t", 2));
+        assert_eq!(trace.finish_app(), list_late_bet(expected));
+    }
 }
 
 #[test]
