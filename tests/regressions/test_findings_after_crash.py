@@ -8,6 +8,7 @@ import pytest
 
 from harness.conditions import require_setup, wait_until
 from harness.processes import send_signal
+from harness.records import BET
 from harness.verdicts import get_verdicts
 
 
@@ -126,9 +127,9 @@ def test_false_abandoned_write_after_lost_machine(start_cluster, is_read_back):
     cluster = start_cluster(4, "gateways = 2", validator_count=4)
 
     def is_abandoned():
-        return "abandoned_write" in cluster.call_control("/v1/findings").require_body()["finding_counts"]
+        return "abandoned_write" in cluster.list_verdicts()
 
-    cluster.retry_write(index=1).require_body()
+    cluster.retry_write([BET | {"key": "other"}], index=1).require_body()
     cluster.inject_fault("lose_response", mode="504", count=1)
     require_setup(cluster.write_records(key="bet", index=1).status == 504, "the write did not get 504")
     require_setup(wait_until(is_abandoned, 30), "the write was not listed as abandoned")
@@ -139,4 +140,6 @@ def test_false_abandoned_write_after_lost_machine(start_cluster, is_read_back):
         else:
             cluster.save_records(key="bet", index=1)
         cluster.machines[1].kill_processes()
-    assert not wait_until(is_abandoned, 30), "the answered retry is forgotten"
+    verdicts = cluster.list_verdicts(is_final=True)
+    assert verdicts.pop("unchecked") > 0
+    assert verdicts == {"suspected abandoned_write": 1}

@@ -63,7 +63,9 @@ def test_refusal_hides_late_bet_on_other_gateway(start_run, fault_type, retry_in
         finally:
             send_signal(pids, signal.SIGCONT)
         list(results)
-    assert_findings(run, {"bet_after_draw": len(keys)} if is_late else {})
+    # Without its key, the retry of a timely bet may be a second, late stake.
+    timely_counts = {} if is_keyed else {"suspected bet_after_draw": len(keys)}
+    assert_findings(run, {"bet_after_draw": len(keys)} if is_late else timely_counts)
 
 
 @pytest.mark.parametrize("is_late", [False, True])

@@ -45,6 +45,8 @@ pub(super) struct Context {
     pub fault_limit: u16,
     pub gaps: Vec<Gap>,
     pub exit_us: Option<u64>,
+    /// The indexes in `gaps` of the crashes after which their node has recorded no request.
+    crash_indexes: BTreeMap<Node, usize>,
     faults: BTreeMap<FaultId, Fault>,
     tests: Vec<Test>,
     /// The times of each `Clock` entry that changes the offset between the two clocks.
@@ -53,8 +55,8 @@ pub(super) struct Context {
 
 impl Context {
     pub fn new(settings: FindingSettings, fault_limit: u16) -> Self {
-        let (gaps, exit_us, faults, tests, clock_readings) = Default::default();
-        Self { settings, fault_limit, gaps, exit_us, faults, tests, clock_readings }
+        let (gaps, exit_us, crash_indexes, faults, tests, clock_readings) = Default::default();
+        Self { settings, fault_limit, gaps, exit_us, crash_indexes, faults, tests, clock_readings }
     }
 
     pub fn apply_event(&mut self, node: Node, time: Bounds, event: Event) {
@@ -84,6 +86,10 @@ impl Context {
 
     pub fn note_request(&mut self, exchange: &Exchange) {
         self.exit_us.take_if(|exit_us| exchange.arrival.earliest_us > *exit_us);
+        // A restarted gateway refuses requests, and so records them, long before it has read its log.
+        if let Some(index) = self.crash_indexes.remove(&exchange.node) {
+            self.gaps[index].times_us.end = self.gaps[index].times_us.end.min(exchange.time_us);
+        }
     }
 
     pub fn add_gap(&mut self, node: Node, cause: GapCause, time: Bounds) {
@@ -103,13 +109,17 @@ impl Context {
         let is_nested = cause == GapCause::UnreadBytes;
         // No rule can tell gaps that are this close from one.
         let merge_distance_us = if is_nested { GAP_BACKOFF_US } else { 0 };
-        match self.gaps.iter_mut().rfind(|gap| (gap.node, gap.cause) == (node, cause)) {
-            Some(gap) if start_us < gap.times_us.end.saturating_add(merge_distance_us) => {
-                gap.times_us = gap.times_us.start.min(start_us)..OPEN_END_US;
-                gap.depth = if is_nested { gap.depth + 1 } else { 1 };
-            }
-            _ => self.gaps.push(Gap { node, cause, times_us: start_us..OPEN_END_US, depth: 1 }),
-        }
+        let last_index = self.gaps.iter().rposition(|gap| (gap.node, gap.cause) == (node, cause));
+        let is_continued =
+            |gap: &Gap| gap.is_open() || start_us < gap.times_us.end.saturating_add(merge_distance_us);
+        let index = last_index.filter(|index| is_continued(&self.gaps[*index])).unwrap_or_else(|| {
+            self.gaps.push(Gap { node, cause, times_us: start_us..OPEN_END_US, depth: 0 });
+            self.gaps.len() - 1
+        });
+        let gap = &mut self.gaps[index];
+        gap.times_us = gap.times_us.start.min(start_us)..OPEN_END_US;
+        gap.depth = if is_nested { gap.depth + 1 } else { 1 };
+        self.crash_indexes.extend((cause == GapCause::Crash).then_some((node, index)));
     }
 
     fn end_gap(&mut self, node: Node, cause: GapCause, end_us: u64) {
@@ -117,7 +127,7 @@ impl Context {
             self.gaps.iter_mut().rfind(|gap| (gap.node, gap.cause) == (node, cause) && gap.is_open())
         {
             gap.depth -= 1;
-            gap.times_us.end = if gap.depth == 0 { end_us } else { OPEN_END_US };
+            gap.times_us.end = if gap.is_open() { OPEN_END_US } else { gap.times_us.end.min(end_us) };
         }
     }
 

@@ -362,6 +362,15 @@ fn outage_leaves_an_abandoned_write_suspected_while_a_backoff_may_last() {
 }
 
 #[test]
+fn outage_hides_no_retry_once_the_gateway_refuses_them() {
+    let (mut trace, _) = lose_first_bets(&[1]);
+    trace.start_gap(GATEWAY, GapCause::Crash);
+    assert_eq!(trace.finish_app(), list_abandoned(Suspected));
+    trace.refuse_records(Some("other"), &create_bets(&[2]));
+    assert_eq!(trace.finish_app(), list_abandoned(Proven));
+}
+
+#[test]
 fn silent_gateway_may_have_answered_a_retry() {
     let (mut trace, _) = lose_first_bets(&[1]);
     trace.advance_time(3_000);
