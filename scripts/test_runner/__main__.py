@@ -9,14 +9,14 @@ import shutil
 import signal
 import subprocess
 import sys
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from builds import OPTIMIZED_BINARY_PATH, PACKAGE_DIRECTORY, RELEASE_0_2_PATH, list_build_jobs
 from isolation import can_create_network_namespace, execute_job, find_tmpfs
 from jobs import OUTPUT_DIRECTORY, TARGET_DIRECTORY, Execution, Job, Kind
 from report import Report
-from resources import DURATIONS_PATH, Measurement, assign_resources, read_measurements, write_measurements
+from resources import DURATIONS_HEADER, DURATIONS_PATH, Measurement, assign_resources, format_row, read_measurements
 from scheduler import CoreGroup, run_queue, split_cores
 from suites import collect_jobs, list_suites
 
@@ -59,7 +59,9 @@ def update_durations() -> None:
     measurements = read_measurements(DURATIONS_PATH) | read_measurements(LAST_DURATIONS_PATH)
     names = LAST_JOB_NAMES_PATH.read_text().splitlines() if LAST_JOB_NAMES_PATH.exists() else measurements
     listed_names = [name for name in names if measurements.get(name, (0,))[0] >= MIN_LISTED_DURATION_S]
-    write_measurements(DURATIONS_PATH, {name: measurements[name] for name in listed_names})
+    DURATIONS_PATH.write_text(
+        DURATIONS_HEADER + "".join(format_row(name, measurements[name]) for name in sorted(listed_names))
+    )
 
 
 def build_test_environment(job_name: str, seed: int, binary_path: Path) -> dict[str, str]:
@@ -72,14 +74,12 @@ def build_test_environment(job_name: str, seed: int, binary_path: Path) -> dict[
     return {name: str(value) for name, value in environment.items()}
 
 
-def run_jobs(jobs: Sequence[Job], groups: Sequence[CoreGroup], report: Report) -> list[Execution]:
-    """Returns the executions that passed."""
+def run_jobs(jobs: Sequence[Job], groups: Sequence[CoreGroup], report: Report) -> Iterator[Execution]:
+    """Yields the executions that passed."""
     executions = run_queue(jobs, groups, functools.partial(execute_job, output_directory=OUTPUT_DIRECTORY))
-    return [
-        execution
-        for count, execution in enumerate(executions, 1)
-        if report.add_execution(execution, remaining_count=len(jobs) - count)
-    ]
+    for count, execution in enumerate(executions, 1):
+        if report.add_execution(execution, remaining_count=len(jobs) - count):
+            yield execution
 
 
 def run_builds(arguments: argparse.Namespace, cores: Sequence[int], report: Report) -> bool:
@@ -118,9 +118,10 @@ def run_tests(arguments: argparse.Namespace, cores: Sequence[int], report: Repor
         f"{'with' if can_create_network_namespace() else 'without'} network namespaces, "
         f"{'with' if find_tmpfs() else 'without'} a tmpfs"
     )
-    executions = run_jobs(jobs, split_cores(cores), report)
-    measurements = {item.job.name: Measurement(item.duration_s, item.cpu_time_s) for item in executions}
-    write_measurements(LAST_DURATIONS_PATH, measurements)
+    with LAST_DURATIONS_PATH.open("w", buffering=1) as file:
+        file.write(DURATIONS_HEADER)
+        for execution in run_jobs(jobs, split_cores(cores), report):
+            file.write(format_row(execution.job.name, Measurement(execution.duration_s, execution.cpu_time_s)))
 
 
 def run_command() -> int:

@@ -3,7 +3,7 @@
 import fnmatch
 import math
 import tomllib
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import NamedTuple
@@ -13,7 +13,7 @@ from scheduler import GROUP_CORE_COUNT
 
 RULES_PATH = REPOSITORY / "tests/jobs.toml"
 DURATIONS_PATH = REPOSITORY / "tests/durations.tsv"
-DURATIONS_HEADER = "seconds\tcpu_seconds\tjob"
+DURATIONS_HEADER = "seconds\tcpu_seconds\tjob\n"
 # A test that waits on timers reserves this multiple of its mean CPU use, for its bursts.
 HEADROOM_FACTOR = 2.0
 # Both are multiples of a power of two, so that the sums of weights are exact.
@@ -44,9 +44,8 @@ def read_measurements(path: Path) -> dict[str, Measurement]:
     return {name: Measurement(float(duration), float(cpu_time)) for duration, cpu_time, name in rows}
 
 
-def write_measurements(path: Path, measurements: Mapping[str, Measurement]) -> None:
-    rows = (f"{value.duration_s:.1f}\t{value.cpu_time_s:.1f}\t{name}" for name, value in sorted(measurements.items()))
-    path.write_text("\n".join([DURATIONS_HEADER, *rows, ""]))
+def format_row(job_name: str, measurement: Measurement) -> str:
+    return f"{measurement.duration_s:.1f}\t{measurement.cpu_time_s:.1f}\t{job_name}\n"
 
 
 def apply_settings(job: Job, settings: Settings, measurement: Measurement | None) -> None:

@@ -289,7 +289,13 @@ def test_slow_stream_reader_reset(network):
     "is_remote",
     [
         False,
-        pytest.param(True, marks=[pytest.mark.needs("root", "ip"), pytest.mark.open_bug("the stream ended early")]),
+        pytest.param(
+            True,
+            marks=[
+                pytest.mark.needs("root", "ip"),
+                pytest.mark.open_bug("the stream ended early", is_intermittent=True),
+            ],
+        ),
     ],
 )
 def test_slow_stream_reader_reset_beside_unread_responses(stack, start_network, start_cluster, is_remote):
