@@ -54,9 +54,11 @@ check_rust() {
 check_python() {
     .venv/bin/ruff format --check
     .venv/bin/ruff check
-    # Each directory is checked by itself, because their module names repeat.
-    directories=$(find examples tests -mindepth 2 -maxdepth 2 -name '*.py' -not -path 'tests/regressions/*' -printf '%h\n' | sort -u)
-    for directory in sdks/python $directories scripts; do MYPYPATH=scripts/test_runner .venv/bin/mypy "$directory"; done
+    # Tests need no annotations. Each directory is checked by itself, because their module names repeat.
+    local directory
+    for directory in sdks/python scripts tests/history_check $(dirname examples/*/*.py | sort -u); do
+        MYPYPATH=scripts/test_runner .venv/bin/mypy --exclude '(^|/)(test_[^/]*|conftest)\.py$' "$directory"
+    done
 }
 
 check_typescript() {

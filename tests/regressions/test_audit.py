@@ -39,7 +39,7 @@ def test_reserved_json_key_erases_confirmed_batch(start_network):
         for data in stakes, stakes, {"stakes": [stakes]}, stakes, stakes:
             time.sleep(0.1)
             trigger_positions.append(save_record(data))
-    height = network.get_status()["height"]
+    height = network.get_status()["committed_height"]
     network.wait_for_height(height, "gateways", [0, 1])
     network.wait_for_height(height, "validators", [0, 1, 3])
 

@@ -134,7 +134,7 @@ class Network:
         """Waits until each of the nodes has committed the block at `height`."""
 
         def has_reached_height():
-            return all(self.get_status(role=role, index=index)["height"] >= height for index in indexes)
+            return all(self.get_status(role=role, index=index)["committed_height"] >= height for index in indexes)
 
         require_setup(wait_until(has_reached_height, 60), f"one of {role} {indexes} is below height {height}")
 
