@@ -92,6 +92,9 @@ class FaultInjector:
             {"type": "pause", "validators": self.random.sample(self.honest_indexes, self.fault_limit + 1)},
             {"type": "crash", "validators": "all"},
         ]
+        # Gateway 1 has the write lease after a crash of gateway 0.
+        standby_crashes = [{"type": "gateway_crash", "gateways": [1], "disk": disk} for disk in ("keep", "wipe")]
+        faults += standby_crashes * (len(self.network.list_gateways()) > 1)
         faults += [{"type": "kill_network"}] * can_kill_network
         self.random.shuffle(faults)
         for index, fault in enumerate(faults):

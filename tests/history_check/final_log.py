@@ -10,6 +10,8 @@ from encoding import compute_merkle_root, encode_value, hash_block, hash_bytes
 from randomness import MISSING, BeaconLedger
 from violation import require, require_equal
 
+LEASE_TAG = b"wildgate/lease/1"
+
 
 def read_json_lines(path: Path) -> Iterator[Any]:
     with path.open(encoding="utf-8-sig", newline="\n") as lines:
@@ -45,6 +47,7 @@ class FinalLog:
         self.draws: dict[int, Any] = {}
         self.invalid_deferred_count = 0
         self.producer_cursors: dict[int, tuple[Any, str]] = {}
+        self.lease_holder: int | None = None
         for line in lines:
             if line["type"] == "height":
                 self.append_block(line["block"], line["summary"])
@@ -98,6 +101,13 @@ class FinalLog:
         is_fence = number == {"generation": last_number["generation"] + 1, "sequence": 0}
         is_next = number == last_number | {"sequence": last_number["sequence"] + 1} and header["previous"] == last_hash
         require(is_fence or is_next, "integrity", f"batch {number} of producer {producer} follows {last_number}")
+        if is_fence and header["previous"].startswith(LEASE_TAG.hex()):
+            if self.lease_holder is not None:
+                # No batch has an empty `previous`, so only a fence continues that stream.
+                self.producer_cursors[self.lease_holder] = (self.producer_cursors[self.lease_holder][0], "")
+            self.lease_holder = producer
+        elif is_fence and producer == self.lease_holder:
+            self.lease_holder = None
         self.producer_cursors[producer] = (number, self.committee.verify_batch(batch))
 
     def select_new_entries(self, block: Any) -> list[Any]:

@@ -44,6 +44,8 @@ class Writers:
     def __init__(self, network: Network, history: HistoryWriter, seed: int, rate: int) -> None:
         self.network, self.history, self.rate = network, history, rate
         self.random = random.Random(seed)
+        # Separate, so that the timing of retries does not change the requests of a seed.
+        self.retry_random = random.Random(seed)
         self.run_id = secrets.token_hex(4)
         self.request_count = 0
         self.executor = ThreadPoolExecutor(MAX_CONCURRENT_REQUEST_COUNT)
@@ -99,14 +101,14 @@ class Writers:
         if variant in (6, 7, 8):
             return [dataclasses.replace(request, key=None)]
         if variant in (9, 10):
-            return [request, request]
+            return [request, dataclasses.replace(request, gateway=self.select_gateway())]
         if variant == 11:
             invalid = self.create_request(2)
             return [request, dataclasses.replace(invalid, records=[*invalid.records, b"{}"], refusal_status=400)]
         if variant == 12 and self.next_draw_round > 8:
             return [request, dataclasses.replace(self.create_request(2, draw_round=1), refusal_status=422)]
         if variant in (13, 14, 15) and self.saved_requests:
-            saved = self.random.choice(self.saved_requests)
+            saved = dataclasses.replace(self.random.choice(self.saved_requests), gateway=self.select_gateway())
             conflict = dataclasses.replace(self.create_request(1), gateway=saved.gateway, key=saved.key)
             return [request, dataclasses.replace(conflict, refusal_status=422) if variant == 13 else saved]
         return [request]
@@ -127,13 +129,17 @@ class Writers:
         return Request(request_id, gateway, request_id, [text.encode() for text in texts], has_draw=has_draw)
 
     def send_until_resolved(self, request: Request) -> None:
-        """A request without a key is sent once, so that an unavailable status is final for it."""
+        """A request without a key is sent once, so that an unavailable status is final for it.
+
+        Each retry goes to a random gateway, because an idempotency key applies to the whole network.
+        """
         self.start_notifications.put(None)
         allow_late = False
         while (status := self.send_attempt(request, allow_late=allow_late)) in UNKNOWN_STATUSES + UNAVAILABLE_STATUSES:
             allow_late |= status in UNKNOWN_STATUSES and request.has_draw and not request.refusal_status
             if request.key is None or self.is_aborted.wait(RETRY_INTERVAL_S):
                 return
+            request = dataclasses.replace(request, gateway=self.retry_random.choice(self.network.list_gateways()))
         if status == 200 and request.key and request.request_id not in self.sampled_request_ids:
             if request.request_id.endswith("0"):
                 self.sampled_request_ids.add(request.request_id)

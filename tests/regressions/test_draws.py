@@ -503,7 +503,7 @@ def test_instruction_forces_two_consecutive_draws(start_network):
 
 
 def test_forced_draw_makes_other_draws_late(start_network):
-    """Each draw has its own batch. If they claim one by one, two commits of at least two heights separate any two."""
+    """Each draw has its own batch. If each waits for the previous one, two commits of two heights separate any two."""
     network, keys = start_network("allow_forced_draws = true"), [f"table/{index}" for index in range(6)]
     map_concurrently(lambda key: network.force_draw(key, [1, 2, 3, 4, 5]).require_body(), keys)
     network.inject_fault("delay", validators="all", delay="200ms")
@@ -519,57 +519,19 @@ def test_forced_draw_makes_other_draws_late(start_network):
     assert heights[-1] - heights[0] < 4 * (len(keys) - 1)
 
 
-@pytest.mark.parametrize("has_instruction", [False, True])
-def test_next_draw_round_leaves_time_for_claim(start_network, has_instruction):
-    network = start_network('allow_forced_draws = true\nbeacon_period = "1s"')
-    if has_instruction:
-        network.force_draw("table", [1, 2, 3, 4, 5]).require_body()
-    chain_info, start_time = network.get_json("/drand/info"), time.time()
-    assert get_due_time(chain_info, network.get_status()["next_draw_round"]) > start_time + 3.49
-
-
-def abandon_claim(network):
-    """Crashes gateway 1 while its claim on `table` is in the paused leader's socket."""
-    network.force_draw("table", [1, 2, 3, 4, 5]).require_body()
-    network.save_records(index=1)
-    pause_id = network.inject_fault("pause", validators="all")
-    network.write_records([build_draw("lost", 1000, parameters=HAND)], index=1, timeout_s=2)
-    network.inject_fault("gateway_crash", gateways=[1])
-    network.end_fault(pause_id)
-    network.save_values(range(2))
-
-
-def test_repeated_instruction_ignored_after_claim(start_network):
-    network = start_network("gateways = 2\nallow_forced_draws = true")
-    abandon_claim(network)
-    network.force_draw("table", [1, 2, 3, 4, 5]).require_body()
-    assert count_forced_draws(network, [save_distant_draw(network, "table", 0)]) == 1
-
-
-@pytest.mark.open_bug("the next draw is not forced")
-def test_claim_of_stopped_gateway_blocks_instruction(start_network):
-    """A change of the leader can drop the claim, so the test uses several networks."""
-    for index in range(5):
-        network = start_network("gateways = 2\nallow_forced_draws = true", directory=f"network-{index}")
-        abandon_claim(network)
-        assert count_forced_draws(network, [save_distant_draw(network, "table", 0)]) == 1, "the next draw is not forced"
-
-
-def test_paused_claimant_forces_second_draw(start_network, stack):
-    """Gateway 1 continues after its claim is overdue."""
+def test_paused_writer_forces_second_draw(start_network, stack):
+    """Gateway 0 continues after it has sent a forced draw and lost the write lease."""
     network = start_network("gateways = 2\nallow_forced_draws = true")
     network.force_draw("table", [1, 2, 3, 4, 5]).require_body()
-    network.save_records(index=1)
     pause_id = network.inject_fault("pause", validators="all")
-    record, pids = build_draw("paused", 1000, "table", parameters=HAND), [network.get_pid(index=1)]
-    network.write_records([record], "paused", index=1, timeout_s=2)
+    record, pids = build_draw("paused", 1000, "table", parameters=HAND), [network.get_pid()]
+    network.write_records([record], "paused", timeout_s=2)
     send_signal(pids, signal.SIGSTOP)
     stack.callback(send_signal, pids, signal.SIGCONT)
     network.end_fault(pause_id)
-    network.save_values(range(2))
-    position = save_distant_draw(network, "table", 0)
+    position = save_distant_draw(network, "table", 1)
     send_signal(pids, signal.SIGCONT)
-    receipt = network.save_records([record], "paused", index=1)
+    receipt = network.save_records([record], "paused")
     assert count_forced_draws(network, [position, receipt["first_position"]]) == 1
 
 

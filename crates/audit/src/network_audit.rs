@@ -23,7 +23,7 @@ use crate::local_logs::LocalLogs;
 use crate::network_logs::{Head, NetworkLogs};
 use crate::records::{LocatedBatch, RecordTotals, locate_batches, split_windows};
 use crate::remote_logs::RemoteLogs;
-use crate::repeated_keys::explain_repeated_key;
+use crate::repeated_keys::check_keys;
 use crate::report::AuditError;
 use crate::{AuditReport, Promise, Verdict};
 
@@ -141,15 +141,7 @@ fn audit_network(
                 "{count} batches were encoded wrongly by their writer and read as placeholders"
             ));
         }
-        let key_count = totals.check_keys(|first, second| {
-            let cause = explain_repeated_key(logs.as_ref(), &chain, &descriptor, first)?;
-            report.notes.extend(cause.map(|cause| {
-                format!(
-                    "the requests at positions {first} and {second} have one idempotency key, because {cause}"
-                )
-            }));
-            Ok(cause.is_some())
-        })?;
+        let key_count = check_keys(&mut totals, logs.as_ref(), &chain, &descriptor, &mut report.notes)?;
         let detail = format!("{key_count} keys were each saved once");
         report.set_verdict(Promise::Idempotency, Verdict::Passed, detail);
         let blocks = confirmations

@@ -2,12 +2,9 @@
 
 use rayon::prelude::*;
 use wildgate_payload::RequestSpan;
-use wildgate_types::{
-    BatchHeader, Block, Digest, FormatVersion, Height, Position, ProducerId, encode_value, hash_parts,
-};
+use wildgate_types::{BatchHeader, Block, Digest, FormatVersion, Height, Position, encode_value, hash_parts};
 
 use crate::export::ExportedDraw;
-use crate::report::AuditError;
 use crate::{AuditReport, DrawTotals, LateDraw, MAX_LISTED_LATE_DRAW_COUNT, Promise, Verdict};
 
 /// Enough batches per thread to even out their sizes, and few enough to bound memory.
@@ -62,7 +59,7 @@ pub fn locate_batches(blocks: &[Block]) -> impl Iterator<Item = LocatedBatch<'_>
     })
 }
 
-/// A hash of a producer and an idempotency key, with the position of its request.
+/// A hash of an idempotency key, with the position of its request.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct KeyUse([u8; 16], Position);
 
@@ -113,10 +110,8 @@ impl RecordTotals {
     }
 
     pub fn add_requests(&mut self, batch: &LocatedBatch, requests: &[RequestSpan]) {
-        let hash_key =
-            |producer: ProducerId, key: &str| hash_parts(&[&producer.0.to_le_bytes(), key.as_bytes()]);
         self.key_uses.extend(requests.iter().filter_map(|request| {
-            let hash = hash_key(batch.header.producer, request.idempotency_key.as_ref()?);
+            let hash = hash_parts(&[request.idempotency_key.as_ref()?.as_bytes()]);
             Some(KeyUse(*hash.0.first_chunk()?, batch.get_position(request.records.start)))
         }));
     }
@@ -130,22 +125,12 @@ impl RecordTotals {
         self.draws.append_totals(&batch.draws);
     }
 
-    /// Returns the number of keys that were used once. Sorting needs 24 bytes per key, which is half of a hash table's.
-    /// `may_repeat` gets the position of a request and that of the next one with its key.
-    pub fn check_keys(
-        &mut self,
-        mut may_repeat: impl FnMut(Position, Position) -> Result<bool, AuditError>,
-    ) -> Result<usize, AuditError> {
+    /// The ascending positions of each key's requests. Sorting needs 24 bytes per key, which is half of a hash table's.
+    pub fn group_key_uses(&mut self) -> impl Iterator<Item = impl ExactSizeIterator<Item = Position>> {
         self.key_uses.par_sort_unstable();
-        for &[KeyUse(first_key, first), KeyUse(second_key, second)] in self.key_uses.array_windows() {
-            if first_key == second_key && !may_repeat(first, second)? {
-                let detail = format!(
-                    "the requests at positions {first} and {second} have the same producer and idempotency key"
-                );
-                return Err(AuditError::Violation(Promise::Idempotency, detail));
-            }
-        }
-        Ok(self.key_uses.chunk_by(|first, second| first.0 == second.0).filter(|uses| uses.len() == 1).count())
+        self.key_uses
+            .chunk_by(|first, second| first.0 == second.0)
+            .map(|uses| uses.iter().map(|key_use| key_use.1))
     }
 
     /// Adds the totals of the whole log, and the verdicts on its records and draws.

@@ -15,7 +15,7 @@ use wildgate_types::{
 };
 
 use crate::cutoffs::DrawCutoffs;
-use crate::forcing::{ForcedOutcomes, InstructionClaim};
+use crate::forcing::ForcedOutcomes;
 use crate::uncovered_batches::UncoveredBatch;
 use crate::{ChainClock, MAX_AGE_PERIOD_COUNT, RoundPolicy, is_timely};
 
@@ -118,7 +118,7 @@ impl BeaconLedger {
         }
         let block_hash = LazyCell::new(|| block.compute_hash());
         for (position, header) in block.locate_headers() {
-            self.forced.append_header(position, self.height, header);
+            self.forced.append_header(position, header);
             if header.draw_count == 0 || header.record_count == 0 {
                 continue;
             }
@@ -291,11 +291,6 @@ impl BeaconLedger {
     /// By record key: the committed instructions that no committed draw has used.
     pub fn get_pending_outcomes(&self) -> &BTreeMap<String, ForcedOutcome> {
         &self.forced.pending
-    }
-
-    /// The claim on the pending instruction for `key`.
-    pub fn get_instruction_claim(&self, key: &str) -> Option<InstructionClaim> {
-        self.forced.get_claim(key, self.height)
     }
 }
 

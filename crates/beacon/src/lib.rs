@@ -32,7 +32,7 @@ pub use drand::*;
 pub use draw::*;
 pub use draw_gate::*;
 pub use entry::*;
-pub use forcing::{CLAIM_RECORD_INDEX, InstructionClaim, find_forced_outcome};
+pub use forcing::find_forced_outcome;
 pub use header_clock::HeaderClock;
 pub use ledger::*;
 pub use policy::*;

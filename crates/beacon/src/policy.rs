@@ -7,7 +7,7 @@ use std::time::Duration;
 use wildgate_types::limits::MAX_BATCH_BEACON_ENTRY_COUNT;
 use wildgate_types::{BeaconMode, Committee, Parameters, Round, ValidatorIndex, WriterClock};
 
-use crate::{DRAW_MARGIN_MS, get_current_round, get_due_time_ms, get_next_draw_round, get_period_ms};
+use crate::{get_current_round, get_due_time_ms, get_next_draw_round, get_period_ms};
 
 /// How far an honest operator's clock may be ahead of a writer's without a wrong `late` flag.
 pub const CLOCK_MARGIN_MS: u64 = 500;
@@ -84,9 +84,6 @@ impl RoundPolicy {
 
     /// The lowest round that leaves a new draw the time to reach its writer.
     pub fn get_first_draw_round(&self, unix_ms: u64) -> Round {
-        // The claim of an instruction holds its writer's batches, so a draw needs the time for a second commit.
-        let claim_ms = if self.parameters.allow_forced_draws { DRAW_MARGIN_MS - CLOCK_MARGIN_MS } else { 0 };
-        let unix_ms = unix_ms.saturating_add(claim_ms);
         self.get_time_parameters().map_or(Round(1), |parameters| get_next_draw_round(parameters, unix_ms))
     }
 

@@ -13,11 +13,13 @@ use wildgate_node::{AddressBook, NodeFaults, get_unix_time_ms};
 use wildgate_payload::{Request, SealedPayload};
 use wildgate_producer::{BatchRounds, HeaderSigner, Producer, ProducerConfig, WriteQueue};
 use wildgate_transport::Transport;
-use wildgate_types::{BeaconMode, ByteArray, NodeKeys, Peer, ProducerId, Round, Tuning};
+use wildgate_types::{BeaconMode, ByteArray, Height, NodeKeys, Peer, ProducerId, Round, Tuning};
 
 use crate::driver::{ClientDriver, Clock, SealObserver, ShardServer, SharedQueue};
 use crate::shards::{CopyRequest, ShardFetcher};
-use crate::{ChainObserver, ClientStatus, ClockFile, ProducerPhase, Receipt, SharedReceipt, WriteError};
+use crate::{
+    ChainObserver, ClientStatus, ClockFile, LeaseState, ProducerPhase, Receipt, SharedReceipt, WriteError,
+};
 
 const MAX_QUEUED_ROUND_COUNT: usize = 64;
 
@@ -35,6 +37,7 @@ pub struct ClientConfig {
 pub struct Client {
     queue: Arc<SharedQueue>,
     status: watch::Receiver<ClientStatus>,
+    lease: watch::Receiver<LeaseState>,
     /// A fair lock, which keeps the requests that wait for the fence in their order.
     submission_order: Arc<tokio::sync::Mutex<()>>,
     beacon_mode: BeaconMode,
@@ -71,15 +74,17 @@ impl Client {
         light_client: LightClient,
         observer: ChainObserver,
     ) -> io::Result<Self> {
-        Self::start_with_clock_file(config, light_client, observer, None)
+        Self::start_with_clock_file(config, light_client, observer, None, false)
     }
 
     /// Like `start`. With the same `clock_file` in each process, a crash while the operators are unreachable makes no draw late.
+    /// With `takes_lease`, its first fence takes the write lease.
     pub fn start_with_clock_file(
         config: ClientConfig,
         light_client: LightClient,
         observer: ChainObserver,
         clock_file: Option<ClockFile>,
+        takes_lease: bool,
     ) -> io::Result<Self> {
         let ClientConfig { producer, keys, addresses, tuning } = config;
         let committee = light_client.get_chain().get_committee().clone();
@@ -95,10 +100,12 @@ impl Client {
             signer: HeaderSigner::new(&committee, producer, &keys),
             nonce: ByteArray(rand::random()),
             block_interval: tuning.block_interval,
+            takes_lease,
             commit_times: clock_file.as_ref().map_or(Vec::new(), ClockFile::list_commit_times),
         };
         let producer = Producer::new(config, light_client, clock.read_time());
         let (status_sender, status) = watch::channel(producer.get_status());
+        let (lease_sender, lease) = watch::channel(producer.get_status().lease);
         let (rounds, round_receiver) = mpsc::channel(MAX_QUEUED_ROUND_COUNT);
         let (batch_rounds, batch_round_receiver) = mpsc::channel(1);
         let (shard_server, seal_observer) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()));
@@ -115,6 +122,7 @@ impl Client {
             observer,
             clock_file,
             status: status_sender,
+            lease: lease_sender,
             batch_rounds: batch_round_receiver,
             sealing: FuturesOrdered::new(),
         };
@@ -122,6 +130,7 @@ impl Client {
         Ok(Self {
             queue,
             status,
+            lease,
             submission_order: Arc::default(),
             beacon_mode,
             has_key_index: false,
@@ -167,7 +176,7 @@ impl Client {
     ///
     /// On demand, a draw fails with [`WriteError::NotActive`] before [`ProducerPhase::Active`].
     pub fn enqueue_request(&self, request: Request) -> Result<SharedReceipt, WriteError> {
-        self.push_request(request, false, None)
+        self.push_request(request, false, None, None)
     }
 
     /// Like `enqueue_request`. With `allow_late`, a draw whose round is already public is saved, as late. That
@@ -175,7 +184,17 @@ impl Client {
     ///
     /// The waiters are woken on the calling runtime, together with the others of their commit.
     pub fn enqueue_write(&self, request: Request, allow_late: bool) -> Result<SharedReceipt, WriteError> {
-        self.push_request(request, allow_late, Handle::try_current().ok())
+        self.push_request(request, allow_late, None, Handle::try_current().ok())
+    }
+
+    /// Like `enqueue_write`. The request is committed in the tenure `lease_generation` of the write lease, or never.
+    pub fn enqueue_leased_write(
+        &self,
+        request: Request,
+        allow_late: bool,
+        lease_generation: u64,
+    ) -> Result<SharedReceipt, WriteError> {
+        self.push_request(request, allow_late, Some(lease_generation), Handle::try_current().ok())
     }
 
     /// On demand, only the chain tells which rounds are public, and the commit of the fence ends the catch-up.
@@ -195,6 +214,7 @@ impl Client {
         &self,
         request: Request,
         allow_late: bool,
+        lease_generation: Option<u64>,
         runtime: Option<Handle>,
     ) -> Result<SharedReceipt, WriteError> {
         if request.idempotency_key.is_some() && !self.has_key_index {
@@ -204,7 +224,10 @@ impl Client {
         let unix_ms = get_unix_time_ms();
         let (mut reply, receipt) = SharedReceipt::create_channel();
         reply.runtime = runtime;
-        let is_wakeup_due = self.queue.writes.lock().push_write(request, allow_late, reply, unix_ms)?;
+        let mut writes = self.queue.writes.lock();
+        lease_generation.map_or(Ok(()), |generation| writes.check_lease(generation))?;
+        let is_wakeup_due = writes.push_write(request, allow_late, reply, unix_ms)?;
+        drop(writes);
         if is_wakeup_due {
             self.queue.wakeup.notify_one();
         }
@@ -233,13 +256,19 @@ impl Client {
         RoundHold { queue: self.queue.clone(), rounds }
     }
 
+    /// Whether a `RoundHold` or a queued draw keeps an on-demand round open.
+    pub fn has_held_rounds(&self) -> bool {
+        self.queue.writes.lock().gate.has_held_rounds()
+    }
+
     /// Whether `enqueue_write` would now admit the rounds of the draws in `request`.
     pub fn check_draws(&self, request: &Request, allow_late: bool) -> Result<(), WriteError> {
         self.check_draw_rounds_known(request)?;
         self.queue.writes.lock().check_draws(request, allow_late, get_unix_time_ms())
     }
 
-    /// Gives `outcome` to the next draw on `key` that is submitted after the receipt, which has no records.
+    /// Gives `outcome` to the gateways' next draw on `key` that is submitted after the receipt, which has no records.
+    /// It requires the write lease.
     pub fn force_draw(&self, key: String, outcome: Vec<i64>) -> Result<SharedReceipt, WriteError> {
         let (reply, receipt) = SharedReceipt::create_channel();
         self.queue.writes.lock().push_forced_outcome(key, outcome, reply)?;
@@ -283,6 +312,26 @@ impl Client {
 
     pub fn watch_status(&self) -> watch::Receiver<ClientStatus> {
         self.status.clone()
+    }
+
+    /// Changes after the status, and wakes its receivers only if the lease has changed.
+    pub fn watch_lease(&self) -> watch::Receiver<LeaseState> {
+        self.lease.clone()
+    }
+
+    /// For gateways: takes the write lease. Its former holder drops every write that is not committed by then.
+    pub fn request_lease(&self) {
+        self.queue.writes.lock().is_lease_requested = true;
+        self.queue.wakeup.notify_one();
+    }
+
+    /// Gets the commit of `height`, which another writer has verified, without the usual deferral and polling interval.
+    pub fn request_commit(&self, height: Height) {
+        let mut writes = self.queue.writes.lock();
+        if writes.awaited_height < height {
+            writes.awaited_height = height;
+            self.queue.wakeup.notify_one();
+        }
     }
 
     /// Reads the payloads of committed blocks from the validators' shards.

@@ -18,7 +18,7 @@ use wildgate_types::{Committee, Message, Peer, Round};
 
 use crate::pending_receipt::send_receipts;
 use crate::shards::{CopyRequest, PeerRequest, ShardFetcher, ShardRequest};
-use crate::{ChainEvent, ClientStatus, ClockFile, ProducerPhase, ReceiptSender, WriteError};
+use crate::{ChainEvent, ClientStatus, ClockFile, LeaseState, ProducerPhase, ReceiptSender, WriteError};
 
 /// Called on the client's task before the receipts of a commit are issued, so it must not block.
 pub type ChainObserver = Box<dyn FnMut(ChainEvent) + Send>;
@@ -67,6 +67,7 @@ pub(crate) struct ClientDriver {
     pub observer: ChainObserver,
     pub clock_file: Option<ClockFile>,
     pub status: watch::Sender<ClientStatus>,
+    pub lease: watch::Sender<LeaseState>,
     pub batch_rounds: mpsc::Receiver<BatchRounds>,
     /// In stream order, whichever thread finishes first.
     pub sealing: FuturesOrdered<JoinHandle<Result<SealedWrites<Reply>, SealError>>>,
@@ -192,5 +193,6 @@ impl ClientDriver {
         }
         let status = self.producer.get_status();
         self.status.send_if_modified(|published| std::mem::replace(published, status) != status);
+        self.lease.send_if_modified(|published| std::mem::replace(published, status.lease) != status.lease);
     }
 }

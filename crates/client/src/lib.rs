@@ -28,7 +28,7 @@ pub use pending_receipt::{ReceiptSender, SharedReceipt};
 pub use wildgate_consensus::LightClient as Follower;
 pub use wildgate_payload::{Record, Request};
 pub use wildgate_producer::{
-    ChainEvent, ClientCounters, ClientStatus, Commit, MAX_IDEMPOTENCY_KEY_BYTES, MAX_PENDING_OUTCOME_BYTES,
-    MAX_QUEUED_BYTES, ProducerPhase, Receipt, WriteError,
+    ChainEvent, ClientCounters, ClientStatus, Commit, LeaseState, MAX_IDEMPOTENCY_KEY_BYTES,
+    MAX_PENDING_OUTCOME_BYTES, MAX_QUEUED_BYTES, ProducerPhase, Receipt, WriteError,
 };
 pub use wildgate_shards as shards;

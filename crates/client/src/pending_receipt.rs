@@ -29,7 +29,7 @@ impl SharedReceipt {
         (ReceiptSender { cell: cell.clone(), runtime: None }, Self(cell))
     }
 
-    /// `None` if the client was superseded or stopped before the commit.
+    /// `None` if the client was superseded, stopped or lost its write lease before the commit.
     pub async fn wait_for_receipt(self) -> Option<Receipt> {
         // Created first, so that it sees every notification after the check.
         let notification = self.0.waiters.notified();

@@ -18,9 +18,16 @@ pub struct ProducerCursor {
     pub next: BatchNumber,
     /// The hash of the last batch header.
     pub last_hash: Digest,
+    /// Whether this generation holds the write lease. At most one cursor of a chain does.
+    pub holds_lease: bool,
 }
 
 impl ProducerCursor {
+    /// Every batch of this generation is then below `next`, so only a fence continues the stream.
+    fn revoke_lease(&mut self) {
+        *self = Self { next: BatchNumber { sequence: u64::MAX, ..self.next }, ..Self::default() };
+    }
+
     /// The number of the batch that fences the current generation.
     pub fn get_fence_number(&self) -> BatchNumber {
         BatchNumber { generation: self.next.generation.saturating_add(1), sequence: 0 }
@@ -109,6 +116,12 @@ impl ChainState {
         self.cursors.get(producer.to_usize()).copied().unwrap_or_default()
     }
 
+    /// The writer that holds the write lease, and the number of its next batch.
+    pub fn find_lease_holder(&self) -> Option<(ProducerId, BatchNumber)> {
+        let (index, cursor) = (0..).zip(&self.cursors).find(|(_, cursor)| cursor.holds_lease)?;
+        Some((ProducerId(index), cursor.next))
+    }
+
     pub fn get_ledger(&self) -> &BeaconLedger {
         &self.ledger
     }
@@ -175,9 +188,13 @@ impl ChainState {
 }
 
 fn advance_cursor(cursors: &mut [ProducerCursor], committee: &Committee, header: &BatchHeader) {
+    if header.is_lease_fence() {
+        cursors.iter_mut().filter(|cursor| cursor.holds_lease).for_each(ProducerCursor::revoke_lease);
+    }
     if let Some(cursor) = cursors.get_mut(header.producer.to_usize()) {
+        let holds_lease = header.is_lease_fence() || (cursor.holds_lease && header.number.sequence > 0);
         let next = BatchNumber { sequence: header.number.sequence.saturating_add(1), ..header.number };
-        *cursor = ProducerCursor { next, last_hash: header.compute_hash(committee) };
+        *cursor = ProducerCursor { next, last_hash: header.compute_hash(committee), holds_lease };
     }
 }
 

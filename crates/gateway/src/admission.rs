@@ -7,13 +7,14 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use parking_lot::Mutex;
 use wildgate_api::Problem;
-use wildgate_client::{Client, WriteError};
+use wildgate_client::{Client, LeaseState, WriteError};
 use wildgate_node::get_unix_time_ms;
 use wildgate_payload::{Record, RecordError, Request, parse_request_body};
 use wildgate_server::ChainIndex;
-use wildgate_types::{FormatVersion, Round};
+use wildgate_types::{FormatVersion, ProducerId, Round};
 
 use crate::identity::{RequestIdentity, ShortHash};
+use crate::lease::WriteRouter;
 use crate::write_table::{Admission, NewWrite, WriteTable, convert_write_error};
 
 /// The longest wait of a draw for the entry of its round, in format version 1.
@@ -23,13 +24,44 @@ const MAX_DEFERRED_ROUND_COUNT: usize = 1 << 10;
 pub(crate) const MAX_WAITING_BODY_BYTES: usize = crate::write_route::MAX_BUFFERED_BODY_BYTES / 4;
 
 /// A valid attempt that is not queued yet. It may outlive its connection.
+#[derive(Clone)]
 pub(crate) struct ParsedWrite {
     pub request: Request,
     pub identity: Option<RequestIdentity>,
     pub allow_late: bool,
+    /// The gateway that the app called.
+    pub origin: ProducerId,
+    /// Another gateway holds the write lease, and has answered that the key is queued or saved.
+    pub is_known_to_holder: bool,
 }
 
 impl ParsedWrite {
+    /// `key_hash` must be that of `idempotency_key`.
+    pub fn new(
+        idempotency_key: Option<String>,
+        key_hash: Option<ShortHash>,
+        records: Vec<Record>,
+        allow_late: bool,
+        origin: ProducerId,
+    ) -> Self {
+        let identity = key_hash.map(|key_hash| RequestIdentity {
+            key_hash,
+            records_hash: ShortHash::hash_records(records.iter().map(Record::get_leaf_hash)),
+        });
+        Self {
+            request: Request { idempotency_key, records },
+            identity,
+            allow_late,
+            origin,
+            is_known_to_holder: false,
+        }
+    }
+
+    /// Whether only the holder of the write lease may save it.
+    pub fn needs_lease(&self) -> bool {
+        self.identity.is_some() || self.request.records.iter().any(|record| record.get_draw_round().is_some())
+    }
+
     pub fn get_key_hash(&self) -> Option<ShortHash> {
         self.identity.map(|identity| identity.key_hash)
     }
@@ -40,7 +72,10 @@ impl ParsedWrite {
 }
 
 pub(crate) struct WriteAdmitter {
+    pub gateway: ProducerId,
     pub table: WriteTable,
+    /// `None` in a network with one gateway, which always holds the write lease.
+    pub router: Option<WriteRouter>,
     pub client: Client,
     pub chain_index: Arc<ChainIndex>,
     /// The rounds of the latest draws that a fault has refused or held.
@@ -62,12 +97,7 @@ impl WriteAdmitter {
             RecordError::Malformed(_) => Problem::new(StatusCode::BAD_REQUEST, error),
             RecordError::TooLarge { .. } => Problem::new(StatusCode::PAYLOAD_TOO_LARGE, error),
         })?;
-        let identity = key_hash.map(|key_hash| RequestIdentity {
-            key_hash,
-            records_hash: ShortHash::hash_records(records.iter().map(Record::get_leaf_hash)),
-        });
-        let request = Request { idempotency_key: key.map(str::to_owned), records };
-        Ok(ParsedWrite { request, identity, allow_late })
+        Ok(ParsedWrite::new(key.map(str::to_owned), key_hash, records, allow_late, self.gateway))
     }
 
     /// Parsing refused requests would take the CPU from the queued ones. A parsed request is larger than
@@ -77,9 +107,34 @@ impl WriteAdmitter {
         if self.is_retry(key_hash)? { Ok(()) } else { Err(convert_write_error(error)) }
     }
 
-    /// Whether a write with this key is queued or saved.
+    /// Whether a write with this key is queued or saved. Only the holder of the write lease knows that.
     pub fn is_retry(&self, key_hash: Option<ShortHash>) -> Result<bool, Problem> {
         key_hash.map_or(Ok(false), |key_hash| self.table.contains_key(key_hash))
+    }
+
+    /// Sets `write.is_known_to_holder`.
+    pub async fn look_up_key(&self, write: &mut ParsedWrite) {
+        if let Some((router, key)) = self.router.as_ref().zip(write.request.idempotency_key.as_deref()) {
+            write.is_known_to_holder = router.look_up_key(self, key).await;
+        }
+    }
+
+    /// Whether this gateway holds the write lease and has indexed every earlier key.
+    pub fn has_complete_index(&self) -> bool {
+        let lease = self.table.get_lease_generation().map(|generation| LeaseState::Own { generation });
+        lease == Some(self.client.get_status().lease)
+    }
+
+    /// Why a gateway without a complete index takes no new key.
+    pub fn describe_missing_lease(&self) -> Problem {
+        let readiness_problem = self.chain_index.read_readiness().check_ready().err();
+        readiness_problem.unwrap_or_else(|| convert_write_error(WriteError::LeaseNotHeld))
+    }
+
+    /// Whether this gateway would now admit the rounds of the draws in `write`.
+    pub fn check_draws(&self, write: &ParsedWrite) -> Result<(), WriteError> {
+        self.check_deferred_draws(&write.request, write.allow_late)?;
+        self.client.check_draws(&write.request, write.allow_late)
     }
 
     /// A fault has refused or held an attempt with these `records`.
@@ -94,7 +149,7 @@ impl WriteAdmitter {
 
     /// Refuses a deferred draw whose round has closed meanwhile. On demand, the client would take its delay for that
     /// of a distant app, and keep the rounds of all other draws open for twice as long.
-    pub fn check_deferred_draws(&self, request: &Request, allow_late: bool) -> Result<(), WriteError> {
+    fn check_deferred_draws(&self, request: &Request, allow_late: bool) -> Result<(), WriteError> {
         for (record_index, record) in request.records.iter().enumerate() {
             let Some(round) = record.get_draw_round() else { continue };
             if !allow_late && self.deferred_rounds.lock().contains(&round) {
@@ -136,13 +191,22 @@ impl WriteAdmitter {
     }
 
     /// A write for which this fails is never saved.
-    pub fn admit_write(&self, write: ParsedWrite) -> Result<Admission, Problem> {
+    pub fn admit_write(self: &Arc<Self>, write: ParsedWrite) -> Result<Admission, Problem> {
+        match &self.router {
+            None => self.admit_local_write(write),
+            Some(router) => router.route_write(self, write),
+        }
+    }
+
+    /// `admit_write` without forwarding.
+    pub fn admit_local_write(&self, write: ParsedWrite) -> Result<Admission, Problem> {
         let missing_round = self.list_missing_rounds(&write).pop_first();
-        let ParsedWrite { request, identity, allow_late } = write;
+        let ParsedWrite { request, identity, allow_late, origin, .. } = write;
         let mut draw_rounds: Vec<_> = request.records.iter().filter_map(Record::get_draw_round).collect();
         draw_rounds.dedup();
         let (mut unqueued, has_draw) = (Some(request), !draw_rounds.is_empty());
-        let admission = self.table.admit_write(NewWrite { identity, draw_rounds }, || {
+        let needs_lease = identity.is_some() || has_draw;
+        let admission = self.table.admit_write(NewWrite { identity, draw_rounds, origin }, |lease_generation| {
             // Under the table's lock, which the indexer takes between making the gateway unready and ready.
             self.chain_index.read_readiness().check_ready()?;
             if let Some(round) = missing_round {
@@ -155,7 +219,12 @@ impl WriteAdmitter {
             if has_draw {
                 self.check_deferred_draws(&request, allow_late).map_err(convert_write_error)?;
             }
-            self.client.enqueue_write(request, allow_late).map_err(convert_write_error)
+            let result = match lease_generation {
+                _ if !needs_lease => self.client.enqueue_write(request, allow_late),
+                Some(generation) => self.client.enqueue_leased_write(request, allow_late, generation),
+                None => Err(WriteError::LeaseNotHeld),
+            };
+            result.map_err(convert_write_error)
         });
         admission.map_err(|refusal| {
             let key = unqueued.as_ref().and_then(|request| request.idempotency_key.as_deref());

@@ -6,10 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wildgate_api::Receipt;
 use wildgate_payload::{DecodedBatch, hash_records};
 use wildgate_types::merkle::hash_leaf;
-use wildgate_types::{Digest, Height, Position, Round, hash_parts};
+use wildgate_types::{Digest, Height, Position, ProducerId, Round, hash_parts};
 
 /// The first half of a SHA-256 hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ShortHash(pub [u8; 16]);
 
 impl ShortHash {
@@ -33,23 +33,51 @@ pub(crate) struct RequestIdentity {
     pub records_hash: ShortHash,
 }
 
+/// A committed request with an idempotency key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct SavedRequest {
+    pub identity: RequestIdentity,
+    pub receipt: Receipt,
+    /// The writer of its batch.
+    pub producer: ProducerId,
+}
+
+/// Of the requests with one key, the one that answers an attempt with `records_hash` through gateway `origin`.
+///
+/// Releases up to 0.4.0 saved a key once per gateway, and 0.3.0 could save it twice. Each of those writes keeps its receipt.
+pub(crate) fn select_saved_request(
+    requests: impl IntoIterator<Item = SavedRequest>,
+    records_hash: ShortHash,
+    origin: ProducerId,
+) -> Option<SavedRequest> {
+    requests.into_iter().min_by_key(|saved| {
+        (saved.identity.records_hash != records_hash, saved.producer != origin, saved.receipt.first_position)
+    })
+}
+
 /// Facts about committed requests, for the `KeyIndex`.
 #[derive(Default)]
 pub(crate) struct IndexUpdate {
-    pub requests: Vec<(RequestIdentity, Receipt)>,
+    pub requests: Vec<SavedRequest>,
     pub draw_rounds: BTreeSet<Round>,
 }
 
 impl IndexUpdate {
-    pub fn add_batch(&mut self, batch: &DecodedBatch, batch_position: Position, height: Height) {
+    pub fn add_batch(
+        &mut self,
+        batch: &DecodedBatch,
+        producer: ProducerId,
+        batch_position: Position,
+        height: Height,
+    ) {
         for request in batch.list_requests() {
             let Some(key) = &request.idempotency_key else { continue };
             let records_hash =
                 ShortHash::hash_records(batch.list_range(request.records.clone()).map(hash_leaf));
             let first_position = Position(batch_position.0 + request.records.start as u64);
             let receipt = Receipt { first_position, record_count: request.records.len() as u32, height };
-            self.requests
-                .push((RequestIdentity { key_hash: ShortHash::hash_key(key), records_hash }, receipt));
+            let identity = RequestIdentity { key_hash: ShortHash::hash_key(key), records_hash };
+            self.requests.push(SavedRequest { identity, receipt, producer });
         }
         self.draw_rounds.extend(list_draw_rounds(batch));
     }

@@ -1,4 +1,5 @@
-//! Keeps the `KeyIndex` complete: from the log after a start or a failure, and then from receipts.
+//! Keeps the `KeyIndex` complete while this gateway holds the write lease: from the log up to its lease fence, and
+//! then from receipts. A standby follows the log, so that little is left to index when it takes the lease.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -7,15 +8,17 @@ use std::time::{Duration, Instant};
 use futures::{FutureExt, Stream, StreamExt, stream};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
-use wildgate_client::ProducerPhase;
+use wildgate_client::{LeaseState, ProducerPhase};
 use wildgate_node::progress::report_progress;
 use wildgate_payload::DecodedBatch;
 use wildgate_server::Store;
 use wildgate_storage::StorageError;
 use wildgate_types::Height;
 
-use crate::identity::IndexUpdate;
+use crate::identity::{IndexUpdate, SavedRequest};
 use crate::key_index::{Checkpoint, IndexError, KeyIndex};
+use crate::lease::WriteRouter;
+use crate::maintenance::FULL_COPY_COUNT;
 use crate::state::Gateway;
 use crate::write_table::{MAX_UNINDEXED_WRITE_COUNT, SavedRequests};
 
@@ -33,11 +36,21 @@ pub(crate) struct Indexer {
     path: PathBuf,
     /// Saved writes that the `WriteTable` still holds. They outlive a failed update.
     update: IndexUpdate,
+    /// The tenure of `update`, and of the writes in the `WriteTable`.
+    lease_generation: Option<u64>,
+    /// The height and the time of the last fsync.
+    last_fsync: (Height, Instant),
 }
 
 impl Indexer {
     pub fn new(gateway: Arc<Gateway>, path: PathBuf) -> Self {
-        Self { gateway, path, update: IndexUpdate::default() }
+        Self {
+            gateway,
+            path,
+            update: IndexUpdate::default(),
+            lease_generation: None,
+            last_fsync: (Height(0), Instant::now()),
+        }
     }
 
     /// Returns only if the index has an unknown format.
@@ -56,7 +69,7 @@ impl Indexer {
     fn set_pending(&self, cause: String) {
         tracing::info!("{cause}");
         self.gateway.set_store_error(Store::KeyIndex, Some(cause));
-        self.gateway.writes.table.set_index(None);
+        self.gateway.writes.table.remove_index();
     }
 
     async fn serve_index(&mut self) -> anyhow::Result<std::convert::Infallible> {
@@ -65,27 +78,97 @@ impl Indexer {
             async { Ok(spawn_blocking(move || KeyIndex::open(&path)).await??) }
         };
         let index = self.retry_disk_operation(None, open_index).await?;
-        let mut height = self.wait_for_fence().await?;
+        self.wait_for_fence().await?;
         let index = self.discard_foreign_index(index).await?;
-        self.set_pending(format!("indexing heights {} to {height}", index.get_height().get_next()));
-        self.retry_disk_operation(Some(&index), || self.index_log(&index, height)).await?;
-        self.gateway.writes.table.set_index(Some(index.clone()));
+        loop {
+            let status = self.gateway.client.get_status();
+            match status.lease {
+                LeaseState::Own { generation } => {
+                    self.serve_tenure(&index, generation, status.committed_height).await?
+                }
+                _ => self.follow_log(&index).await?,
+            }
+        }
+    }
+
+    fn set_tenure(&mut self, lease_generation: Option<u64>) {
+        if std::mem::replace(&mut self.lease_generation, lease_generation) != lease_generation {
+            self.gateway.writes.table.end_tenure();
+            self.update = IndexUpdate::default();
+        }
+    }
+
+    /// Returns once this gateway holds the lease. It requests that only with a current index, so that it can serve it at once.
+    async fn follow_log(&mut self, index: &KeyIndex) -> anyhow::Result<()> {
+        self.set_tenure(None);
+        let gateway = self.gateway.clone();
+        let router = gateway.writes.router.as_ref();
+        let mut takeover =
+            router.map_or_else(|| tokio::sync::watch::channel(true).1, WriteRouter::watch_takeover);
+        let mut lease = gateway.client.watch_lease();
+        while !matches!(*lease.borrow_and_update(), LeaseState::Own { .. }) {
+            if gateway.client.get_status().phase != ProducerPhase::Active {
+                // It is superseded.
+                return std::future::pending().await;
+            }
+            gateway.writes.table.remove_index();
+            gateway.set_store_error(Store::KeyIndex, None);
+            if *takeover.borrow_and_update() {
+                let height = gateway.client.get_status().committed_height;
+                self.retry_disk_operation(Some(index), || self.index_log(index, height)).await?;
+                if *takeover.borrow() && gateway.chain_index.read_readiness().check_ready().is_ok() {
+                    tracing::info!(%height, "taking the write lease");
+                    gateway.client.request_lease();
+                }
+            } else if gateway.producer.0 < FULL_COPY_COUNT {
+                let height = find_complete_height(&gateway, index.get_height());
+                self.retry_disk_operation(Some(index), || self.index_heights(index, height)).await?;
+                if let Err(error) = self.fsync_index(index).await {
+                    tracing::warn!("{error:#}");
+                }
+            }
+            tokio::select! {
+                Ok(()) = lease.changed() => {}
+                Ok(()) = takeover.changed() => {}
+                () = tokio::time::sleep(UPDATE_INTERVAL) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns once another gateway has taken the lease. `height` must not be below the lease fence of `generation`.
+    async fn serve_tenure(
+        &mut self,
+        index: &KeyIndex,
+        generation: u64,
+        mut height: Height,
+    ) -> anyhow::Result<()> {
+        self.set_tenure(Some(generation));
+        // After a takeover the gateway stays ready, and its router holds the writes.
+        if self.gateway.chain_index.read_readiness().check_ready().is_err() {
+            self.set_pending(format!("indexing heights {} to {height}", index.get_height().get_next()));
+        }
+        self.retry_disk_operation(Some(index), || self.index_log(index, height)).await?;
+        self.gateway.writes.table.set_complete_index(index.clone(), generation);
         self.gateway.set_store_error(Store::KeyIndex, None);
-        tracing::info!(%height, "accepting writes");
-        let (mut fsynced_height, mut fsync_time) = (Height(0), Instant::now());
+        tracing::info!(%height, generation, "accepting writes");
+        for round in index.list_draw_rounds() {
+            self.gateway.client.request_round(round).await;
+        }
         loop {
             tokio::time::sleep(UPDATE_INTERVAL).await;
+            let status = self.gateway.client.get_status();
+            // A superseded gateway still answers retries.
+            if status.lease != (LeaseState::Own { generation }) && status.phase == ProducerPhase::Active {
+                tracing::info!(lease = ?status.lease, "another gateway has taken the write lease");
+                return Ok(());
+            }
             if let Some(error) = self.gateway.writes.table.take_lookup_error() {
                 return Err(error.into());
             }
             let update_index = async {
-                height = self.index_receipts(&index, height).await?;
-                if height > fsynced_height && fsync_time.elapsed() >= FSYNC_INTERVAL {
-                    let index = index.clone();
-                    spawn_blocking(move || index.fsync_file()).await??;
-                    (fsynced_height, fsync_time) = (height, Instant::now());
-                }
-                anyhow::Ok(())
+                height = self.index_receipts(index, generation, height).await?;
+                self.fsync_index(index).await
             };
             let cause = match update_index.await {
                 Err(error) if matches!(error.downcast_ref(), Some(IndexError::Damage(_))) => {
@@ -100,6 +183,17 @@ impl Indexer {
                 tokio::time::sleep(RETRY_DELAY).await;
             }
         }
+    }
+
+    /// Has an effect once per `FSYNC_INTERVAL`.
+    async fn fsync_index(&mut self, index: &KeyIndex) -> anyhow::Result<()> {
+        let (height, (fsynced_height, fsync_time)) = (index.get_height(), self.last_fsync);
+        if height != fsynced_height && fsync_time.elapsed() >= FSYNC_INTERVAL {
+            let index = index.clone();
+            spawn_blocking(move || index.fsync_file()).await??;
+            self.last_fsync = (height, Instant::now());
+        }
+        Ok(())
     }
 
     /// Returns a height above which earlier processes have saved nothing.
@@ -145,15 +239,14 @@ impl Indexer {
         while requests.len() < MAX_UNINDEXED_WRITE_COUNT
             && let Some(result) = updates.next().await
         {
-            for (identity, receipt) in result?.0.requests {
-                // As in `KeyIndex::find_request`, the first request with a key counts.
-                requests.entry(identity.key_hash).or_insert((identity.records_hash, receipt));
-            }
+            let get_key =
+                |request: &SavedRequest| (request.identity.key_hash, request.receipt.first_position);
+            requests.extend(result?.0.requests.into_iter().map(|request| (get_key(&request), request)));
         }
         Ok(requests)
     }
 
-    /// The writer's requests in the order of the log. Each update comes with its last height.
+    /// The gateways' requests in the order of the log. Each update comes with its last height.
     fn stream_updates(
         &self,
         first_height: Height,
@@ -162,7 +255,7 @@ impl Indexer {
         let read_update = move |start: u64| {
             let (gateway, end) = (self.gateway.clone(), last_height.0.min(start + HEIGHTS_PER_UPDATE - 1));
             spawn_blocking(move || {
-                read_own_requests(&gateway, start..=end).map(|update| (update, Height(end)))
+                read_gateway_requests(&gateway, start..=end).map(|update| (update, Height(end)))
             })
         };
         let starts = (first_height.0..=last_height.0).step_by(HEIGHTS_PER_UPDATE as usize);
@@ -172,7 +265,7 @@ impl Indexer {
             .map(|result| result?)
     }
 
-    /// A file from another network, writer or copy of this network would give receipts for unsaved records.
+    /// A file from another network or copy of this network would give receipts for unsaved records.
     async fn discard_foreign_index(&self, index: KeyIndex) -> anyhow::Result<KeyIndex> {
         let is_own = |stored: Checkpoint| {
             build_checkpoint(&self.gateway, stored.height, stored.anchor_height)
@@ -185,13 +278,17 @@ impl Indexer {
         Ok(spawn_blocking(move || index.clear_entries()).await??)
     }
 
-    /// Completes `index` up to `last_height`, with whatever the gateway's writer has saved.
+    /// Completes `index` up to `last_height`, and fetches the payloads that it needs.
     async fn index_log(&self, index: &KeyIndex, last_height: Height) -> anyhow::Result<()> {
         let (gateway, first_height) = (&self.gateway, index.get_height().get_next());
         let log = gateway.log.clone();
         spawn_blocking(move || log.write_records(&[])).await??;
-        gateway.payloads.fetch_missing(first_height, |block| gateway.has_own_records(block)).await?;
+        gateway.payloads.fetch_missing(first_height, |block| gateway.has_gateway_records(block)).await?;
+        self.index_heights(index, last_height).await
+    }
 
+    async fn index_heights(&self, index: &KeyIndex, last_height: Height) -> anyhow::Result<()> {
+        let (gateway, first_height) = (&self.gateway, index.get_height().get_next());
         let mut updates = self.stream_updates(first_height, last_height);
         while let Some(result) = updates.next().await {
             let ((update, height), index) = (result?, index.clone());
@@ -199,25 +296,34 @@ impl Indexer {
             spawn_blocking(move || index.write_update(&update, checkpoint)).await??;
             report_progress();
         }
-        for round in index.list_draw_rounds() {
-            gateway.client.request_round(round).await;
-        }
         Ok(())
     }
 
     /// Moves the saved writes from memory to `index`. Returns the height up to which it is then complete.
-    async fn index_receipts(&mut self, index: &KeyIndex, indexed_height: Height) -> anyhow::Result<Height> {
+    async fn index_receipts(
+        &mut self,
+        index: &KeyIndex,
+        generation: u64,
+        indexed_height: Height,
+    ) -> anyhow::Result<Height> {
         // Read first: the receipts up to this height have been issued. A successor's writes bring none.
         let status = self.gateway.client.get_status();
-        let height =
-            if status.phase == ProducerPhase::Active { status.committed_height } else { indexed_height };
-        while !self.gateway.writes.table.take_saved_writes(&mut self.update, WRITES_PER_LOCK) {
+        let height = if status.lease == (LeaseState::Own { generation }) {
+            status.committed_height
+        } else {
+            indexed_height
+        };
+        while !self.gateway.writes.table.take_saved_writes(
+            &mut self.update,
+            self.gateway.producer,
+            WRITES_PER_LOCK,
+        ) {
             tokio::task::yield_now().await;
         }
         if height == indexed_height && self.update.requests.is_empty() && self.update.draw_rounds.is_empty() {
             return Ok(height);
         }
-        let receipt_heights = self.update.requests.iter().map(|(_, receipt)| receipt.height);
+        let receipt_heights = self.update.requests.iter().map(|request| request.receipt.height);
         let anchor_height = receipt_heights.fold(height.max(index.get_anchor_height()), Height::max);
         let checkpoint = build_checkpoint(&self.gateway, height, anchor_height)?;
         let (index, update) = (index.clone(), std::mem::take(&mut self.update));
@@ -235,6 +341,14 @@ impl Indexer {
     }
 }
 
+/// The height up to which the log has stored every payload above `indexed_height`.
+fn find_complete_height(gateway: &Gateway, indexed_height: Height) -> Height {
+    let Some(reader) = gateway.log.get_reader() else { return indexed_height };
+    let stored_height = reader.get_committed_height();
+    let missing_height = reader.list_missing_heights(indexed_height.get_next(), 1).pop();
+    missing_height.map_or(stored_height, |height| Height(height.0 - 1))
+}
+
 fn is_disk_error(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(IndexError::Io(_)))
         || matches!(error.downcast_ref(), Some(StorageError::Io { .. } | StorageError::Failed { .. }))
@@ -242,19 +356,22 @@ fn is_disk_error(error: &anyhow::Error) -> bool {
 
 fn build_checkpoint(gateway: &Gateway, height: Height, anchor_height: Height) -> anyhow::Result<Checkpoint> {
     let anchor_hash = gateway.log.read_committed_block(anchor_height)?.compute_hash();
-    Ok(Checkpoint { producer: gateway.producer, height, anchor_height, anchor_hash })
+    Ok(Checkpoint { height, anchor_height, anchor_hash })
 }
 
-fn read_own_requests(gateway: &Gateway, heights: impl Iterator<Item = u64>) -> anyhow::Result<IndexUpdate> {
+fn read_gateway_requests(
+    gateway: &Gateway,
+    heights: impl Iterator<Item = u64>,
+) -> anyhow::Result<IndexUpdate> {
     let mut update = IndexUpdate::default();
     for height in heights.map(Height) {
         let block = gateway.log.read_committed_block(height)?;
-        if !gateway.has_own_records(&block) {
+        if !gateway.has_gateway_records(&block) {
             continue;
         }
         let payloads = gateway.log.read_written_payloads(height);
         for (batch_index, (position, header)) in block.locate_headers().enumerate() {
-            if gateway.is_own_batch(header) {
+            if gateway.is_gateway_batch(header) {
                 let batch = match payloads.as_ref().and_then(|payloads| payloads.get(batch_index)) {
                     Some(payload) => Arc::new(DecodedBatch::from_verified_payload(header, &payload.bytes)),
                     None => Handle::current().block_on(gateway.payloads.load_batch(
@@ -263,7 +380,7 @@ fn read_own_requests(gateway: &Gateway, heights: impl Iterator<Item = u64>) -> a
                         header,
                     ))?,
                 };
-                update.add_batch(&batch, position, height);
+                update.add_batch(&batch, header.producer, position, height);
             }
         }
     }

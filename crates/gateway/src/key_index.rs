@@ -1,4 +1,4 @@
-//! The stored index from idempotency keys to receipts, with the rounds that this gateway's draws name.
+//! The stored index from all gateways' idempotency keys to receipts, with the rounds that their draws name.
 //!
 //! The file is a sequence of checksummed entries of one size. Each states a fact about committed blocks,
 //! and a checkpoint states the height up to which the entries before it are complete, and which chain they
@@ -22,22 +22,22 @@ use wildgate_api::Receipt;
 use wildgate_node::progress::report_progress;
 use wildgate_types::{Digest, Height, Position, ProducerId, Round};
 
-use crate::identity::{IndexUpdate, RequestIdentity, ShortHash};
+use crate::identity::{IndexUpdate, RequestIdentity, SavedRequest, ShortHash};
 use crate::key_buckets::{
     ChainPointer, GROUP_SEGMENT_COUNT, KeyLocation, SEGMENT_ENTRY_COUNT, SegmentBuckets, SegmentGroup,
 };
 
 /// Version 1 did not identify its chain, and version 2 may lack the keys of valid batches that release 0.3.0 took for
-/// undecodable. Version 3 had no checksum across entries. Such a file is rebuilt from the log.
-const INDEX_FORMAT_VERSION: u32 = 4;
+/// undecodable. Version 3 had no checksum across entries, and version 4 had no salt and only one gateway's keys. Such a
+/// file is rebuilt from the log.
+const INDEX_FORMAT_VERSION: u32 = 5;
 const ENTRY_BYTES: usize = 64;
 const BODY_BYTES: usize = ENTRY_BYTES - size_of::<u32>();
 const READ_BUFFER_BYTES: usize = 1 << 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Checkpoint {
-    pub producer: ProducerId,
-    /// Every request of `producer` up to this height is in the index.
+    /// Every request of a gateway up to this height is in the index.
     pub height: Height,
     /// A committed block that no indexed request is above. Its hash identifies the chain up to it.
     pub anchor_height: Height,
@@ -46,9 +46,11 @@ pub(crate) struct Checkpoint {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum KeyIndexEntry {
-    /// The first entry. Its encoding is the same in every version.
+    /// The first entry. Every version can decode it, since its own checksum has no salt and its padding is zero.
     Header {
         format_version: u32,
+        /// Random. It makes the entries of another file invalid, also if that is copied over this one while it is open.
+        salt: u32,
     },
     /// Has the checksum of all earlier entries, so it is invalid behind the start of another index.
     Checkpoint(Checkpoint, u32),
@@ -58,37 +60,39 @@ enum KeyIndexEntry {
         first_position: Position,
         record_count: u32,
         height: Height,
+        producer: ProducerId,
         previous: ChainPointer,
     },
 }
 
 impl KeyIndexEntry {
-    /// The checksum is seeded with `entry_index`, so an entry is valid only at its own offset.
-    fn compute_checksum(entry_index: u64, body: &[u8]) -> [u8; 4] {
-        let mut hasher = crc32fast::Hasher::new_with_initial(entry_index as u32);
+    /// An entry is valid only at its own offset, in a file with its salt.
+    fn compute_checksum(salt: u32, entry_index: u64, body: &[u8]) -> u32 {
+        let seed = if entry_index == 0 { 0 } else { salt ^ entry_index as u32 };
+        let mut hasher = crc32fast::Hasher::new_with_initial(seed);
         hasher.update(body);
-        hasher.finalize().to_le_bytes()
+        hasher.finalize()
     }
 
     /// The checksum of the entries up to this one, if `prefix_checksum` is that of the earlier ones.
     fn extend_checksum(prefix_checksum: u32, entry: &Self) -> u32 {
-        u32::from_le_bytes(Self::compute_checksum(
-            prefix_checksum.into(),
-            &entry.encode_entry(0)[..BODY_BYTES],
-        ))
+        let mut hasher = crc32fast::Hasher::new_with_initial(prefix_checksum);
+        hasher.update(&entry.encode_entry(0, 0)[..BODY_BYTES]);
+        hasher.finalize()
     }
 
-    fn encode_entry(&self, entry_index: u64) -> [u8; ENTRY_BYTES] {
+    fn encode_entry(&self, salt: u32, entry_index: u64) -> [u8; ENTRY_BYTES] {
         let mut bytes = [0; ENTRY_BYTES];
         let (body, checksum) = bytes.split_at_mut(BODY_BYTES);
         borsh::to_writer(&mut *body, self).expect("every entry fits in BODY_BYTES");
-        checksum.copy_from_slice(&Self::compute_checksum(entry_index, body));
+        checksum.copy_from_slice(&Self::compute_checksum(salt, entry_index, body).to_le_bytes());
         bytes
     }
 
-    fn decode_entry(entry_index: u64, bytes: &[u8; ENTRY_BYTES]) -> Option<Self> {
+    fn decode_entry(salt: u32, entry_index: u64, bytes: &[u8; ENTRY_BYTES]) -> Option<Self> {
         let (mut body, checksum) = bytes.split_at(BODY_BYTES);
-        (checksum == Self::compute_checksum(entry_index, body)).then(|| Self::deserialize(&mut body).ok())?
+        (checksum == Self::compute_checksum(salt, entry_index, body).to_le_bytes())
+            .then(|| Self::deserialize(&mut body).ok())?
     }
 }
 
@@ -112,6 +116,7 @@ fn locate_entry(entry_index: u64) -> (usize, ChainPointer) {
 /// What the entries of the file add up to.
 #[derive(Default)]
 struct IndexSummary {
+    salt: u32,
     entry_count: u64,
     checkpoint: Option<Checkpoint>,
     /// The index and the bytes of the entry of `checkpoint`.
@@ -136,12 +141,20 @@ impl IndexSummary {
         let mut is_writable = true;
         for entry_index in 0..file.metadata()?.len() / ENTRY_BYTES as u64 {
             reader.read_exact(&mut bytes)?;
-            match KeyIndexEntry::decode_entry(entry_index, &bytes) {
-                Some(KeyIndexEntry::Header { format_version }) if format_version > INDEX_FORMAT_VERSION => {
+            match KeyIndexEntry::decode_entry(summary.salt, entry_index, &bytes) {
+                Some(KeyIndexEntry::Header { format_version, .. })
+                    if format_version > INDEX_FORMAT_VERSION =>
+                {
                     return Err(IndexError::FormatVersion(format_version));
                 }
-                Some(KeyIndexEntry::Header { format_version }) if format_version < INDEX_FORMAT_VERSION => {
+                Some(KeyIndexEntry::Header { format_version, .. })
+                    if format_version < INDEX_FORMAT_VERSION =>
+                {
                     break;
+                }
+                Some(entry @ KeyIndexEntry::Header { salt, .. }) => {
+                    summary.salt = salt;
+                    uncovered.push(entry);
                 }
                 Some(entry @ KeyIndexEntry::Checkpoint(_, checksum))
                     if checksum
@@ -205,11 +218,11 @@ impl IndexSummary {
             self.segments.push_back(SegmentBuckets::new());
         }
         match entry {
-            KeyIndexEntry::Header { .. } => {}
+            KeyIndexEntry::Header { salt, .. } => self.salt = *salt,
             KeyIndexEntry::Checkpoint(checkpoint, _) => {
                 let entry_index = self.entry_count - 1;
                 self.checkpoint = Some(*checkpoint);
-                self.checkpoint_entry = Some((entry_index, entry.encode_entry(entry_index)));
+                self.checkpoint_entry = Some((entry_index, entry.encode_entry(self.salt, entry_index)));
             }
             KeyIndexEntry::DrawRound(round) => _ = self.draw_rounds.insert(*round),
             KeyIndexEntry::Request { identity, .. } => {
@@ -263,12 +276,13 @@ impl KeyIndex {
             max_byte_count: byte_count.into(),
         }));
         if byte_count == 0 {
-            index.append_entries(&[KeyIndexEntry::Header { format_version: INDEX_FORMAT_VERSION }])?;
+            let header = KeyIndexEntry::Header { format_version: INDEX_FORMAT_VERSION, salt: rand::random() };
+            index.append_entries(&[header])?;
         }
         Ok(index)
     }
 
-    /// Every request of this gateway's writer up to this height is in the index.
+    /// Every request of a gateway up to this height is in the index.
     pub fn get_height(&self) -> Height {
         self.get_checkpoint().map_or(Height(0), |checkpoint| checkpoint.height)
     }
@@ -285,17 +299,18 @@ impl KeyIndex {
         self.0.summary.read().draw_rounds.clone()
     }
 
-    /// Whether `find_request` has to read the file.
+    /// Whether `find_requests` has to read the file.
     pub fn may_contain_key(&self, key_hash: ShortHash) -> bool {
         let summary = self.0.summary.read();
         !summary.groups.is_empty() || summary.list_chains(KeyLocation::new(key_hash)).next().is_some()
     }
 
-    /// The records' hash and the receipt of the first saved request with this key. Release 0.3.0 could save a second.
-    pub fn find_request(&self, key_hash: ShortHash) -> Result<Option<(ShortHash, Receipt)>, IndexError> {
+    /// The saved requests with this key. Only earlier releases have saved more than one.
+    pub fn find_requests(&self, key_hash: ShortHash) -> Result<Vec<SavedRequest>, IndexError> {
         let (summary, location) = (self.0.summary.read(), KeyLocation::new(key_hash));
         let (mut chains, groups): (Vec<_>, _) =
             (summary.list_chains(location).collect(), summary.groups.clone());
+        let salt = summary.salt;
         drop(summary);
         for (first_index, group) in (0..).step_by(GROUP_SEGMENT_COUNT).zip(&*groups) {
             chains.extend(
@@ -303,7 +318,7 @@ impl KeyIndex {
             );
         }
         if chains.is_empty() {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         let mut matches = Vec::new();
         for (segment_index, mut link) in chains {
@@ -311,21 +326,20 @@ impl KeyIndex {
                 let entry_index = segment_index as u64 * SEGMENT_ENTRY_COUNT + u64::from(link - 1);
                 let mut bytes = [0; ENTRY_BYTES];
                 self.0.file.read_exact_at(&mut bytes, entry_index * ENTRY_BYTES as u64)?;
-                match KeyIndexEntry::decode_entry(entry_index, &bytes) {
+                match KeyIndexEntry::decode_entry(salt, entry_index, &bytes) {
                     Some(KeyIndexEntry::Request {
                         identity,
                         first_position,
                         record_count,
                         height,
+                        producer,
                         previous,
                     }) if previous < link
                         && KeyLocation::new(identity.key_hash).bucket_index == location.bucket_index =>
                     {
                         if identity.key_hash == key_hash {
-                            matches.push((
-                                identity.records_hash,
-                                Receipt { first_position, record_count, height },
-                            ));
+                            let receipt = Receipt { first_position, record_count, height };
+                            matches.push(SavedRequest { identity, receipt, producer });
                         }
                         link = previous;
                     }
@@ -334,11 +348,11 @@ impl KeyIndex {
             }
         }
         self.verify_checkpoint()?;
-        Ok(matches.into_iter().min_by_key(|(_, receipt)| receipt.first_position))
+        Ok(matches)
     }
 
-    /// Fails if the file has lost its last checkpoint. Another index that is copied over it has valid entries, but
-    /// not at the offsets in `summary`.
+    /// Fails if the file has lost its last checkpoint. An older copy of it has the same salt, but may have other entries
+    /// at the offsets in `summary`.
     fn verify_checkpoint(&self) -> Result<(), IndexError> {
         let Some((entry_index, expected_bytes)) = self.0.summary.read().checkpoint_entry else {
             return Ok(());
@@ -356,15 +370,16 @@ impl KeyIndex {
         let _writer = self.0.writer.lock();
         let summary = self.0.summary.read();
         let mut new_heads = HashMap::with_capacity(update.requests.len());
-        let link_request = |(entry_index, &(identity, receipt)): (u64, &(RequestIdentity, Receipt))| {
-            let ((segment_index, link), location) =
-                (locate_entry(entry_index), KeyLocation::new(identity.key_hash));
-            let segment = summary.segments.get(segment_index - summary.stored_segment_count);
-            let previous = (new_heads.insert((segment_index, location.bucket_index), link))
-                .unwrap_or_else(|| segment.map_or(0, |segment| segment.get_head(location)));
-            let Receipt { first_position, record_count, height } = receipt;
-            KeyIndexEntry::Request { identity, first_position, record_count, height, previous }
-        };
+        let link_request =
+            |(entry_index, &SavedRequest { identity, receipt, producer }): (u64, &SavedRequest)| {
+                let ((segment_index, link), location) =
+                    (locate_entry(entry_index), KeyLocation::new(identity.key_hash));
+                let segment = summary.segments.get(segment_index - summary.stored_segment_count);
+                let previous = (new_heads.insert((segment_index, location.bucket_index), link))
+                    .unwrap_or_else(|| segment.map_or(0, |segment| segment.get_head(location)));
+                let Receipt { first_position, record_count, height } = receipt;
+                KeyIndexEntry::Request { identity, first_position, record_count, height, producer, previous }
+            };
         let mut entries: Vec<_> = (summary.entry_count..).zip(&update.requests).map(link_request).collect();
         entries.extend(
             update.draw_rounds.difference(&summary.draw_rounds).copied().map(KeyIndexEntry::DrawRound),
@@ -382,9 +397,11 @@ impl KeyIndex {
 
     fn append_entries(&self, entries: &[KeyIndexEntry]) -> Result<(), IndexError> {
         const ENTRIES_PER_LOCK: usize = 1_024;
-        let first_index = self.0.summary.read().entry_count;
+        let summary = self.0.summary.read();
+        let (first_index, salt) = (summary.entry_count, summary.salt);
+        drop(summary);
         let encoded: Vec<_> =
-            (first_index..).zip(entries).map(|(index, entry)| entry.encode_entry(index)).collect();
+            (first_index..).zip(entries).map(|(index, entry)| entry.encode_entry(salt, index)).collect();
         self.verify_checkpoint()?;
         // The next `open` would accept another index's entries behind these.
         if self.0.file.metadata()?.len() > self.0.max_byte_count.load(Ordering::Relaxed) {
@@ -412,26 +429,24 @@ pub(crate) mod tests {
     use super::*;
 
     pub fn create_checkpoint(height: Height) -> Checkpoint {
-        Checkpoint { producer: ProducerId(0), height, anchor_height: height, anchor_hash: Digest::default() }
+        Checkpoint { height, anchor_height: height, anchor_hash: Digest::default() }
     }
 
     const KEYS_PER_HEIGHT: u64 = 70;
     const LAST_HEIGHT: u64 = 10;
 
-    fn create_request(key: u64) -> (RequestIdentity, Receipt) {
+    fn create_request(key: u64) -> SavedRequest {
         let key_hash = ShortHash::hash_key(&key.to_string());
         let identity = RequestIdentity {
             key_hash,
             records_hash: ShortHash::hash_records([wildgate_types::merkle::hash_leaf(&key.to_le_bytes())]),
         };
-        (
-            identity,
-            Receipt {
-                first_position: Position(key),
-                record_count: 1,
-                height: Height(key / KEYS_PER_HEIGHT + 1),
-            },
-        )
+        let receipt = Receipt {
+            first_position: Position(key),
+            record_count: 1,
+            height: Height(key / KEYS_PER_HEIGHT + 1),
+        };
+        SavedRequest { identity, receipt, producer: ProducerId(key as u16 % 3) }
     }
 
     /// Indexes the heights after the last checkpoint, as the gateway does.
@@ -448,9 +463,9 @@ pub(crate) mod tests {
 
     fn check_index(index: &KeyIndex) {
         for key in 0..2 * KEYS_PER_HEIGHT * LAST_HEIGHT {
-            let (identity, receipt) = create_request(key);
-            let expected = (receipt.height.0 <= LAST_HEIGHT).then_some((identity.records_hash, receipt));
-            assert_eq!(index.find_request(identity.key_hash).unwrap(), expected, "key {key}");
+            let request = create_request(key);
+            let expected = Vec::from_iter((request.receipt.height.0 <= LAST_HEIGHT).then_some(request));
+            assert_eq!(index.find_requests(request.identity.key_hash).unwrap(), expected, "key {key}");
         }
         assert_eq!(index.list_draw_rounds(), (0..=LAST_HEIGHT / 2).map(Round).collect());
     }
@@ -500,7 +515,10 @@ pub(crate) mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         let index = complete_index(file.path());
         file.as_file().write_all_at(&[0xff; 4], ENTRY_BYTES as u64 + 40).unwrap();
-        assert!(matches!(index.find_request(create_request(0).0.key_hash), Err(IndexError::Damage(1))));
+        assert!(matches!(
+            index.find_requests(create_request(0).identity.key_hash),
+            Err(IndexError::Damage(1))
+        ));
     }
 
     /// An open index of the first height's keys after `padding_count` checkpoints. A complete index then overwrites its file.
@@ -523,9 +541,26 @@ pub(crate) mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         let index = create_overwritten_index(file.path(), 3);
         for key in 0..KEYS_PER_HEIGHT {
-            let result = index.find_request(create_request(key).0.key_hash);
+            let result = index.find_requests(create_request(key).identity.key_hash);
             assert!(matches!(result, Err(IndexError::Damage(_))), "key {key}: {result:?}");
         }
+    }
+
+    /// The copy is still running, so the open index has kept its last checkpoint.
+    #[test]
+    fn lookup_never_misses_a_key_whose_entry_another_index_has_overwritten() {
+        let get_bucket = |key| KeyLocation::new(create_request(key).identity.key_hash).bucket_index;
+        let other_key = (1..).find(|&key| get_bucket(key) == get_bucket(0)).unwrap();
+        let [(file, index), (other_file, _)] = [0, other_key].map(|key| {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            let index = KeyIndex::open(file.path()).unwrap();
+            let update = IndexUpdate { requests: vec![create_request(key)], ..IndexUpdate::default() };
+            index.write_update(&update, create_checkpoint(Height(1))).unwrap();
+            (file, index)
+        });
+        file.as_file().write_all_at(&std::fs::read(other_file).unwrap()[..2 * ENTRY_BYTES], 0).unwrap();
+        let result = index.find_requests(create_request(0).identity.key_hash);
+        assert!(matches!(result, Err(IndexError::Damage(1))), "{result:?}");
     }
 
     #[test]
@@ -564,13 +599,16 @@ pub(crate) mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         complete_index(file.path());
         let intact = std::fs::read(&file).unwrap();
-        let version_1 =
-            [&KeyIndexEntry::Header { format_version: 1 }.encode_entry(0), &intact[ENTRY_BYTES..]].concat();
+        let version_1 = [
+            &KeyIndexEntry::Header { format_version: 1, salt: 0 }.encode_entry(0, 0),
+            &intact[ENTRY_BYTES..],
+        ]
+        .concat();
         for bytes in [&intact[..9 * ENTRY_BYTES], &version_1] {
             std::fs::write(&file, bytes).unwrap();
             let index = KeyIndex::open(file.path()).unwrap();
             assert_eq!(index.get_checkpoint(), None);
-            assert_eq!(index.find_request(create_request(0).0.key_hash).unwrap(), None);
+            assert_eq!(index.find_requests(create_request(0).identity.key_hash).unwrap(), []);
             check_index(&complete_index(file.path()));
         }
     }
@@ -578,7 +616,8 @@ pub(crate) mod tests {
     #[test]
     fn refuses_an_unknown_format_version() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&file, KeyIndexEntry::Header { format_version: 7 }.encode_entry(0)).unwrap();
+        std::fs::write(&file, KeyIndexEntry::Header { format_version: 7, salt: 0 }.encode_entry(0, 0))
+            .unwrap();
         assert!(matches!(KeyIndex::open(file.path()), Err(IndexError::FormatVersion(7))));
     }
 }

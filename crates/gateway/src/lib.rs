@@ -14,6 +14,7 @@ mod key_buckets;
 mod key_index;
 mod label_index;
 mod label_pages;
+mod lease;
 mod local_log;
 mod log_trace;
 mod maintenance;
@@ -66,6 +67,7 @@ use crate::admission::WriteAdmitter;
 use crate::http_threads::start_http_threads;
 use crate::indexer::Indexer;
 use crate::label_index::LabelIndex;
+use crate::lease::WriteRouter;
 use crate::local_log::LocalLog;
 use crate::log_trace::CommitTracer;
 use crate::payloads::{PayloadStore, add_empty_payloads};
@@ -121,7 +123,8 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
     read_limits.runtime.spawn(gateway.labels.clone().follow_log(gateway.log.clone()));
     tokio::spawn(log_trace::send_heartbeats(gateway.clone(), crash_height, read_limits.runtime.clone()));
     let router = build_router(gateway.clone(), read_limits, &access)
-        .merge(test_controls::build_router(gateway.clone(), access.control_token.clone()));
+        .merge(test_controls::build_router(gateway.clone(), access.control_token.clone()))
+        .merge(lease::build_router(gateway.writes.clone(), access.control_token.as_deref()));
 
     tokio::spawn(maintenance::publish_confirmations(gateway.clone(), context.confirmed, data_dir));
     // Each commit wakes it, which costs a system call unless it is on the client's thread.
@@ -169,8 +172,18 @@ fn start_gateway(
     write_tracer: WriteTracer,
 ) -> anyhow::Result<Gateway> {
     let recorder = request_faults.get_recorder().clone();
+    let create_router = || WriteRouter::new(&config.http_access, request_faults.faults.clone());
+    let router = (config.gateway_count > 1).then(create_router).transpose()?;
     let NodeConfig {
-        identity, keys, data_dir, addresses, tuning, trusted_validator, is_launch_complete, ..
+        identity,
+        keys,
+        data_dir,
+        addresses,
+        tuning,
+        trusted_validator,
+        is_launch_complete,
+        gateway_count,
+        ..
     } = config;
     let Peer::Producer(producer) = identity else {
         anyhow::bail!("the identity of a gateway is {identity}; expected a producer");
@@ -202,14 +215,19 @@ fn start_gateway(
     let clock_file = ClockFile::open(&clock_path, committee.get_network_id())
         .with_context(|| format!("cannot open {}", clock_path.display()))?;
     let client_config = ClientConfig { producer, keys, addresses, tuning };
-    let client = Client::start_with_clock_file(client_config, light_client, observer, Some(clock_file))?
-        .with_own_key_index();
+    // A restarted gateway 0 leaves the lease to a gateway that has taken it meanwhile.
+    let takes_lease = producer.0 == 0 && (gateway_count == 1 || !is_launch_complete);
+    let client =
+        Client::start_with_clock_file(client_config, light_client, observer, Some(clock_file), takes_lease)?
+            .with_own_key_index();
     let labels =
         Arc::new(LabelIndex::create(&data_dir).context("cannot create the file of the label filters")?);
     let seal_labels = labels.clone();
     client.set_seal_observer(move |requests, sealed| seal_labels.observe_seal(requests, sealed));
     let writes = Arc::new(WriteAdmitter {
+        gateway: producer,
         table: Default::default(),
+        router,
         client: client.clone(),
         chain_index: chain_index.clone(),
         deferred_rounds: Default::default(),
@@ -217,6 +235,7 @@ fn start_gateway(
     });
     Ok(Gateway {
         producer,
+        gateway_count,
         payloads: PayloadStore::new(
             committee,
             client.clone(),
@@ -302,6 +321,7 @@ async fn run_tasks(
             .context("cannot serve HTTP")
     });
     let indexer = Indexer::new(gateway.clone(), index_path);
+    tasks.spawn(lease::monitor_holders(gateway.writes.clone()));
     tasks.spawn(shard_server::serve_shards(gateway.clone()));
     tasks.spawn(maintenance::write_log(gateway.clone()));
     tasks.spawn(maintenance::publish_reports(gateway));

@@ -27,6 +27,7 @@ use crate::write_trace::WriteTracer;
 
 pub(crate) struct Gateway {
     pub producer: ProducerId,
+    pub gateway_count: u16,
     pub client: Client,
     pub chain_index: Arc<ChainIndex>,
     pub log: Arc<LocalLog>,
@@ -54,12 +55,13 @@ impl Gateway {
         }
     }
 
-    pub fn is_own_batch(&self, header: &BatchHeader) -> bool {
-        header.producer == self.producer && header.record_count > 0
+    /// Whether a gateway has written records in the batch. Embedded clients have their own idempotency keys.
+    pub fn is_gateway_batch(&self, header: &BatchHeader) -> bool {
+        header.producer.0 < self.gateway_count && header.record_count > 0
     }
 
-    pub fn has_own_records(&self, block: &Block) -> bool {
-        block.list_headers().any(|header| self.is_own_batch(header))
+    pub fn has_gateway_records(&self, block: &Block) -> bool {
+        block.list_headers().any(|header| self.is_gateway_batch(header))
     }
 
     pub fn publish_report(&self) {

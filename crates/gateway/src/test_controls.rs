@@ -9,6 +9,7 @@ use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use wildgate_api::{
     FORCED_DRAWS_PATH, ForcedDrawReceipt, ForcedDrawRequest, Problem, ROUNDS_PATH, RoundReceipt,
 };
@@ -63,6 +64,16 @@ pub(crate) fn build_router(gateway: Arc<Gateway>, control_token: Option<String>)
     require_control_token(router, &control_token)
 }
 
+/// The holder of the write lease saves every draw, so a request in its stream precedes the next one. `None` in the holder.
+async fn forward_control<T: DeserializeOwned>(
+    gateway: &Gateway,
+    path: &str,
+    body: Bytes,
+) -> Result<Option<T>, Problem> {
+    let Some(router) = &gateway.writes.router else { return Ok(None) };
+    router.forward_control(&gateway.writes, path, body).await
+}
+
 async fn wait_for_height(receipt: SharedReceipt) -> Result<Height, Problem> {
     let receipt = tokio::time::timeout(RECEIPT_TIMEOUT, receipt.wait_for_receipt()).await.ok().flatten();
     receipt.map(|receipt| receipt.height).ok_or_else(|| {
@@ -73,6 +84,9 @@ async fn wait_for_height(receipt: SharedReceipt) -> Result<Height, Problem> {
 
 async fn advance_round(State(controls): State<Arc<TestControls>>) -> Result<Json<RoundReceipt>, Problem> {
     let gateway = &controls.gateway;
+    if let Some(receipt) = forward_control(gateway, ROUNDS_PATH, Bytes::new()).await? {
+        return Ok(Json(receipt));
+    }
     gateway.request_faults.get_recorder().record_beacon_use();
     gateway.chain_index.read_readiness().check_ready()?;
     let (round, receipt) = gateway.client.advance_round().map_err(convert_write_error)?;
@@ -99,6 +113,9 @@ async fn force_draw(
     let instruction =
         parse_instruction(&body).map_err(|detail| Problem::new(StatusCode::BAD_REQUEST, detail))?;
     let gateway = &controls.gateway;
+    if let Some(receipt) = forward_control(gateway, FORCED_DRAWS_PATH, body).await? {
+        return Ok(Json(receipt));
+    }
     gateway.chain_index.read_readiness().check_ready()?;
     let reservation = controls.reserve_bytes(instruction).map_err(convert_write_error)?;
     let ForcedOutcome { key, outcome, .. } = ForcedOutcome::clone(&reservation);

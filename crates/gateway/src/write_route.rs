@@ -105,13 +105,17 @@ async fn receive_write(gateway: &Gateway, parts: &Parts, body: Body) -> Result<R
 async fn admit_write(
     gateway: &Gateway,
     headers: &HeaderMap,
-    received: ReceivedWrite,
+    mut received: ReceivedWrite,
     connection: u64,
 ) -> Result<Acceptance, Problem> {
     if let Some(trusted) = &gateway.trusted_validator
         && let Some(receipt) = Box::pin(trusted.offer_write(headers, received.body.clone())).await
     {
         return Ok(Acceptance::Forged(receipt));
+    }
+    if gateway.request_faults.has_write_fault() {
+        // Faults select only new keys.
+        Box::pin(gateway.writes.look_up_key(&mut received.write)).await;
     }
     if received.write.allow_late {
         Box::pin(gateway.writes.commit_missing_rounds(&received.write, received.body.len())).await;

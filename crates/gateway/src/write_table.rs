@@ -3,23 +3,24 @@
 //! A key is in memory from its admission until the `KeyIndex` has it, whether or not an HTTP client is
 //! still waiting. One lock covers the end of the lookup and the admission. It is never held during a file read.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use axum::http::StatusCode;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
 use wildgate_api::{Problem, ProblemCode, Receipt};
 use wildgate_client::{SharedReceipt, WriteError};
-use wildgate_types::Round;
+use wildgate_types::{Position, ProducerId, Round};
 
-use crate::identity::{IndexUpdate, RequestIdentity, ShortHash};
+use crate::identity::{IndexUpdate, RequestIdentity, SavedRequest, ShortHash, select_saved_request};
 use crate::key_index::{IndexError, KeyIndex};
 
 /// More than the client's queue holds at 400 bytes a record.
 pub(crate) const MAX_UNINDEXED_WRITE_COUNT: usize = 1 << 20;
 
-/// The records' hash and the receipt of saved requests, by the hash of their key.
-pub(crate) type SavedRequests = HashMap<ShortHash, (ShortHash, Receipt)>;
+/// By the hash of their key, and their position.
+pub(crate) type SavedRequests = BTreeMap<(ShortHash, Position), SavedRequest>;
 
 #[derive(Clone)]
 pub(crate) enum Admission {
@@ -28,11 +29,11 @@ pub(crate) enum Admission {
     /// A retry of a write that may not be saved yet.
     Pending(SharedReceipt),
     New(SharedReceipt),
-    /// A request fault admits the write in a task of its own, possibly later.
+    /// A request fault or the `WriteRouter` admits the write, possibly later or on another gateway.
     Deferred(Shared<BoxFuture<'static, Result<SavedWrite, Problem>>>),
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct SavedWrite {
     pub receipt: Receipt,
     /// Of concurrent attempts with a new key, only the admission shows which one is the first.
@@ -76,6 +77,8 @@ impl Refusal {
 pub(crate) struct NewWrite {
     pub identity: Option<RequestIdentity>,
     pub draw_rounds: Vec<Round>,
+    /// The gateway that the app called.
+    pub origin: ProducerId,
 }
 
 #[derive(Default)]
@@ -83,8 +86,9 @@ pub(crate) struct WriteTable(Mutex<TableState>);
 
 #[derive(Default)]
 struct TableState {
-    /// The gateway is ready only while this is present and complete. Otherwise no key is known to be new.
     index: Option<KeyIndex>,
+    /// The tenure of the write lease for which the table is complete. Without one, no key is known to be new.
+    lease_generation: Option<u64>,
     /// The requests that follow an incomplete `index` in the log.
     unstored_requests: SavedRequests,
     /// Changes whenever a key can have left `by_key` for `index`, which outdates a read that did not find it.
@@ -102,35 +106,47 @@ enum Lookup<'a> {
         records_hash: ShortHash,
         receipt: SharedReceipt,
     },
-    Saved {
-        records_hash: ShortHash,
-        receipt: Receipt,
-    },
+    /// Not empty.
+    Saved(Vec<SavedRequest>),
     /// The key stays new while this guard is held.
     New(MutexGuard<'a, TableState>),
 }
 
 impl WriteTable {
-    pub fn set_index(&self, index: Option<KeyIndex>) {
-        self.set_partial_index(index, SavedRequests::new());
+    /// `index` must have every request up to the lease fence of `lease_generation`.
+    pub fn set_complete_index(&self, index: KeyIndex, lease_generation: u64) {
+        self.0.lock().replace_index(Some(index), SavedRequests::new(), Some(lease_generation));
     }
 
-    /// Answers retries only: new writes must stay refused until `set_index` has supplied a complete index.
+    /// The table then answers retries only.
     pub fn set_partial_index(&self, index: Option<KeyIndex>, unstored_requests: SavedRequests) {
-        let mut state = self.0.lock();
-        (state.index, state.unstored_requests, state.lookup_error) = (index, unstored_requests, None);
-        state.index_version += 1;
+        self.0.lock().replace_index(index, unstored_requests, None);
+    }
+
+    pub fn remove_index(&self) {
+        self.set_partial_index(None, SavedRequests::new());
+    }
+
+    /// Forgets the writes of a tenure that has ended. The next one finds those that were saved in the log.
+    pub fn end_tenure(&self) {
+        let state = &mut *self.0.lock();
+        state.replace_index(None, SavedRequests::new(), None);
+        (state.by_key, state.unindexed) = Default::default();
+    }
+
+    pub fn get_lease_generation(&self) -> Option<u64> {
+        self.0.lock().lease_generation
     }
 
     pub fn take_lookup_error(&self) -> Option<IndexError> {
         self.0.lock().lookup_error.take()
     }
 
-    /// Calls `enqueue` unless the key is known or the write is refused.
+    /// Calls `enqueue` with the table's `lease_generation`, unless the key is known or the write is refused.
     pub fn admit_write(
         &self,
         write: NewWrite,
-        enqueue: impl FnOnce() -> Result<SharedReceipt, Problem>,
+        enqueue: impl FnOnce(Option<u64>) -> Result<SharedReceipt, Problem>,
     ) -> Result<Admission, Refusal> {
         let Some(identity) = write.identity else { return Ok(self.0.lock().add_write(write, enqueue)?) };
         match self.look_up_key(identity.key_hash)? {
@@ -138,11 +154,13 @@ impl WriteTable {
             Lookup::Pending { records_hash, receipt } if records_hash == identity.records_hash => {
                 Ok(Admission::Pending(receipt))
             }
-            Lookup::Saved { records_hash, receipt } if records_hash == identity.records_hash => {
-                Ok(Admission::Saved(receipt))
-            }
             Lookup::Pending { receipt, .. } => Err(Refusal::KeyReused(receipt.get_result().flatten())),
-            Lookup::Saved { receipt, .. } => Err(Refusal::KeyReused(Some(receipt))),
+            Lookup::Saved(requests) => {
+                match select_saved_request(requests, identity.records_hash, write.origin) {
+                    Some(saved) if saved.identity == identity => Ok(Admission::Saved(saved.receipt)),
+                    saved => Err(Refusal::KeyReused(saved.map(|saved| saved.receipt))),
+                }
+            }
         }
     }
 
@@ -160,15 +178,13 @@ impl WriteTable {
                 searched_version != Some(state.index_version) && index.may_contain_key(key_hash)
             };
             let Some(index) = state.index.as_ref().filter(needs_read).cloned() else {
-                return Ok(match state.unstored_requests.get(&key_hash) {
-                    Some(&(records_hash, receipt)) => Lookup::Saved { records_hash, receipt },
-                    None => Lookup::New(state),
-                });
+                let requests = state.add_unstored_requests(key_hash, Vec::new());
+                return Ok(if requests.is_empty() { Lookup::New(state) } else { Lookup::Saved(requests) });
             };
             searched_version = Some(state.index_version);
-            match MutexGuard::unlocked(&mut state, || index.find_request(key_hash)) {
-                Ok(Some((records_hash, receipt))) => return Ok(Lookup::Saved { records_hash, receipt }),
-                Ok(None) => {}
+            match MutexGuard::unlocked(&mut state, || index.find_requests(key_hash)) {
+                Ok(requests) if requests.is_empty() => {}
+                Ok(requests) => return Ok(Lookup::Saved(state.add_unstored_requests(key_hash, requests))),
                 Err(error) => {
                     let problem = Problem::create_unavailable(&error);
                     state.lookup_error = Some(error);
@@ -179,7 +195,7 @@ impl WriteTable {
     }
 
     /// Adds the writes that have their receipts to `update`, at most `limit`. Returns whether that was all.
-    pub fn take_saved_writes(&self, update: &mut IndexUpdate, limit: usize) -> bool {
+    pub fn take_saved_writes(&self, update: &mut IndexUpdate, producer: ProducerId, limit: usize) -> bool {
         let mut state = self.0.lock();
         for _ in 0..limit {
             let Some(result) = state.unindexed.front().and_then(|(_, receipt)| receipt.get_result()) else {
@@ -188,7 +204,11 @@ impl WriteTable {
             let Some((write, _)) = state.unindexed.pop_front() else { return true };
             match (result, write.identity) {
                 (Some(receipt), identity) => {
-                    update.requests.extend(identity.map(|identity| (identity, receipt)));
+                    update.requests.extend(identity.map(|identity| SavedRequest {
+                        identity,
+                        receipt,
+                        producer,
+                    }));
                     update.draw_rounds.extend(write.draw_rounds);
                 }
                 (None, Some(identity)) => _ = state.by_key.remove(&identity.key_hash),
@@ -199,10 +219,10 @@ impl WriteTable {
     }
 
     /// Call once `requests` are in the index.
-    pub fn evict_keys(&self, requests: &[(RequestIdentity, Receipt)]) {
+    pub fn evict_keys(&self, requests: &[SavedRequest]) {
         let state = &mut *self.0.lock();
         state.index_version += 1;
-        for (identity, _) in requests {
+        for SavedRequest { identity, .. } in requests {
             state.by_key.remove(&identity.key_hash);
         }
         // Releases the memory of a backlog.
@@ -214,17 +234,39 @@ impl WriteTable {
 }
 
 impl TableState {
+    fn replace_index(
+        &mut self,
+        index: Option<KeyIndex>,
+        unstored_requests: SavedRequests,
+        lease_generation: Option<u64>,
+    ) {
+        (self.index, self.unstored_requests, self.lease_generation) =
+            (index, unstored_requests, lease_generation);
+        self.lookup_error = None;
+        self.index_version += 1;
+    }
+
+    fn add_unstored_requests(
+        &self,
+        key_hash: ShortHash,
+        mut requests: Vec<SavedRequest>,
+    ) -> Vec<SavedRequest> {
+        let unstored = self.unstored_requests.range((key_hash, Position(0))..=(key_hash, Position(u64::MAX)));
+        requests.extend(unstored.map(|(_, request)| *request));
+        requests
+    }
+
     fn add_write(
         &mut self,
         write: NewWrite,
-        enqueue: impl FnOnce() -> Result<SharedReceipt, Problem>,
+        enqueue: impl FnOnce(Option<u64>) -> Result<SharedReceipt, Problem>,
     ) -> Result<Admission, Problem> {
         if self.unindexed.len() >= MAX_UNINDEXED_WRITE_COUNT {
             return Err(create_overload(format!(
                 "the write queue holds its limit of {MAX_UNINDEXED_WRITE_COUNT} requests"
             )));
         }
-        let receipt = enqueue()?;
+        let receipt = enqueue(self.lease_generation)?;
         if let Some(identity) = write.identity {
             self.by_key.insert(identity.key_hash, (identity.records_hash, receipt.clone()));
         }
@@ -253,15 +295,16 @@ pub(crate) fn convert_write_error(error: WriteError) -> Problem {
         | WriteError::ForcedDrawsDisabled
         | WriteError::ForcedOutcomeSize { .. } => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error),
         WriteError::QueueFull { .. } => create_overload(error),
-        WriteError::NotActive | WriteError::Superseded { .. } | WriteError::Stopped { .. } => {
-            Problem::create_unavailable(error)
-        }
+        WriteError::NotActive
+        | WriteError::LeaseNotHeld
+        | WriteError::Superseded { .. }
+        | WriteError::Stopped { .. } => Problem::create_unavailable(error),
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use wildgate_types::{Height, Position};
+    use wildgate_types::Height;
 
     use super::*;
 
@@ -273,8 +316,8 @@ mod tests {
             key_hash: ShortHash::hash_key(key),
             records_hash: ShortHash::hash_records([wildgate_types::merkle::hash_leaf(record.as_bytes())]),
         };
-        let write = NewWrite { identity: Some(identity), draw_rounds: Vec::new() };
-        match table.admit_write(write, || queued.ok_or(create_overload("full"))) {
+        let write = NewWrite { identity: Some(identity), draw_rounds: Vec::new(), origin: ProducerId(0) };
+        match table.admit_write(write, |_| queued.ok_or(create_overload("full"))) {
             Ok(Admission::Saved(receipt)) => {
                 assert_eq!(receipt, RECEIPT);
                 200
@@ -289,7 +332,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let (table, index) =
             (WriteTable::default(), KeyIndex::open(&directory.path().join("index")).unwrap());
-        table.set_index(Some(index.clone()));
+        table.set_complete_index(index.clone(), 1);
         assert_eq!(admit_write(&table, "a", "1", None), 429);
         let (reply, receiver) = SharedReceipt::create_channel();
         assert_eq!(admit_write(&table, "a", "1", Some(receiver)), 202);
@@ -297,9 +340,9 @@ mod tests {
         assert_eq!(retry_write(&table), [202, 422]);
 
         let mut update = IndexUpdate::default();
-        assert!(table.take_saved_writes(&mut update, 10) && update.requests.is_empty());
+        assert!(table.take_saved_writes(&mut update, ProducerId(0), 10) && update.requests.is_empty());
         reply.send_receipt(RECEIPT);
-        assert!(table.take_saved_writes(&mut update, 10));
+        assert!(table.take_saved_writes(&mut update, ProducerId(0), 10));
         assert_eq!(retry_write(&table), [202, 422]);
         index.write_update(&update, crate::key_index::tests::create_checkpoint(Height(2))).unwrap();
         table.evict_keys(&update.requests);

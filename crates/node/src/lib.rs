@@ -155,6 +155,8 @@ pub struct NodeFaults {
     pub links: LinkFaults,
     pub beacon: BeaconFaults,
     pub requests: Vec<RequestFault>,
+    /// Where each gateway runs now, for a gateway that is not the only one. An adoption changes it.
+    pub gateway_urls: Vec<String>,
 }
 
 /// Applies to what the node sends. A two-way partition is set on both sides.

@@ -37,11 +37,13 @@ pub(crate) struct Batcher<Reply> {
     pub pacer: SealPacer,
     allow_forced_draws: bool,
     /// See `compute_writer_spacing`.
-    spacing: Duration,
+    pub spacing: Duration,
     /// The size of a payload with its shards, as a multiple of the payload's.
     expansion_factor: usize,
     unsent_batches: VecDeque<UnsentBatch>,
     sealed_batches: VecDeque<SealedWrites<Reply>>,
+    /// The running seal jobs whose results are dropped.
+    discarded_job_count: usize,
     /// The batches sent since the last commit of one, or since the last view change.
     unanswered_count: u32,
     /// When the next seal job is due, unless that takes an input.
@@ -58,6 +60,7 @@ impl<Reply> Batcher<Reply> {
             expansion_factor: 1 + count_distinct_shards(committee).div_ceil(parameters.data_shards.into()),
             unsent_batches: VecDeque::new(),
             sealed_batches: VecDeque::new(),
+            discarded_job_count: 0,
             unanswered_count: 0,
             seal_time: None,
         }
@@ -74,11 +77,16 @@ impl<Reply> Batcher<Reply> {
 
     pub fn insert_sealed_writes(&mut self, now: Duration, writes: SealedWrites<Reply>) {
         self.pacer.record_seal_duration(now - writes.start_time);
-        self.sealed_batches.push_back(writes);
+        match self.discarded_job_count.checked_sub(1) {
+            Some(job_count) => self.discarded_job_count = job_count,
+            None => self.sealed_batches.push_back(writes),
+        }
     }
 
-    pub fn list_sealed_writes(&self) -> impl Iterator<Item = &SealedWrites<Reply>> {
-        self.sealed_batches.iter()
+    /// Drops every write that has left the queue and is not sent.
+    pub fn discard_writes(&mut self) {
+        self.discarded_job_count += self.unsent_batches.drain(..).len() - self.sealed_batches.drain(..).len();
+        self.record_progress();
     }
 
     /// The next batch to send, and how long its first request had been queued.

@@ -112,6 +112,11 @@ impl EntryQueue {
         self.advance_entries(Stage::Ready, Stage::Submitted)
     }
 
+    /// The headers in flight will never be committed.
+    pub fn resubmit_entries(&mut self) {
+        while !self.advance_entries(Stage::Submitted, Stage::Ready).is_empty() {}
+    }
+
     /// Moves up to a header's entries to `next_stage`: the newest, which heights may show, and then the oldest.
     fn advance_entries(&mut self, current_stage: Stage, next_stage: Stage) -> Vec<BeaconEntry> {
         let mut entries = self.entries.values_mut().filter(|(stage, _)| *stage == current_stage);

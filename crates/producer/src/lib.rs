@@ -35,7 +35,7 @@ mod transfer_notice;
 pub use congestion::Congestion;
 pub use deadline::{CommitDeadline, PendingBatch};
 pub use forcing::MAX_PENDING_OUTCOME_BYTES;
-pub use model::{ChainEvent, ClientCounters, ClientStatus, Commit, Receipt, WriteError};
+pub use model::{ChainEvent, ClientCounters, ClientStatus, Commit, LeaseState, Receipt, WriteError};
 pub use producer::{Producer, ProducerConfig, ProducerOutput};
 pub use queue::{MAX_QUEUED_BYTES, QueueAccess, WriteQueue};
 pub use sealing::{SealJob, SealedWrites};

@@ -3,7 +3,7 @@
 pub use wildgate_api::Receipt;
 use wildgate_beacon::MAX_ROUND_ADVANCE;
 use wildgate_types::limits::{MAX_BATCH_RECORD_COUNT, MAX_REQUEST_BYTES};
-use wildgate_types::{CommittedSegment, Height, Round, StoredPayload, ValidatorIndex, View};
+use wildgate_types::{CommittedSegment, Height, ProducerId, Round, StoredPayload, ValidatorIndex, View};
 
 use crate::{MAX_IDEMPOTENCY_KEY_BYTES, MAX_PENDING_OUTCOME_BYTES, MAX_QUEUED_BYTES, ProducerPhase};
 
@@ -41,6 +41,8 @@ pub enum WriteError {
     ForcedOutcomeSize { byte_count: usize },
     #[error("the client has not caught up with the chain, and does not know which rounds are public")]
     NotActive,
+    #[error("this writer does not hold the write lease")]
+    LeaseNotHeld,
     #[error("the write queue holds {queued_bytes} bytes; the limit is {MAX_QUEUED_BYTES}")]
     QueueFull { queued_bytes: usize },
     #[error(
@@ -75,10 +77,27 @@ impl ChainEvent {
     }
 }
 
+/// Who holds the write lease in the verified chain. A writer's generation identifies one tenure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LeaseState {
+    /// No writer holds it, or another process with this writer's key does.
+    Vacant,
+    Own {
+        generation: u64,
+    },
+    Foreign {
+        holder: ProducerId,
+        generation: u64,
+    },
+}
+
 /// Published after the events and the receipts up to `committed_height`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClientStatus {
     pub phase: ProducerPhase,
+    pub lease: LeaseState,
+    /// The batches that the holder of `lease` has committed in its tenure.
+    pub lease_batch_count: u64,
     pub committed_height: Height,
     pub view: View,
     pub leader: Option<ValidatorIndex>,

@@ -73,7 +73,7 @@ pub(crate) struct LeaderMonitor {
     committee: Arc<Committee>,
     base_timeout: BaseTimeout,
     /// Added to each deadline; see `compute_writer_spacing`.
-    spacing: Duration,
+    pub spacing: Duration,
     /// To a quorum, on the wire.
     round_trip: Duration,
     prober: Prober,

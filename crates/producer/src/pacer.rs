@@ -10,7 +10,7 @@ use std::time::Duration;
 const DELIVERY_MARGIN: Duration = Duration::from_millis(1);
 
 pub(crate) struct SealPacer {
-    min_block_interval: Duration,
+    pub min_block_interval: Duration,
     /// A moving average of the time from the decision to seal until the batch is sent.
     seal_duration: Duration,
     last_seal_time: Option<Duration>,

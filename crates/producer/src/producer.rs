@@ -1,6 +1,7 @@
 //! Routes a writer's inputs to its parts, and sends its batches to the leader.
 
 mod handover;
+mod lease;
 mod reports;
 
 use std::collections::BTreeSet;
@@ -20,7 +21,7 @@ use wildgate_types::{
 use crate::batcher::{Batcher, SealConditions};
 use crate::deferral::ReportDeferral;
 use crate::delivery::Delivery;
-use crate::forcing::{assign_outcomes, list_missing_claims};
+use crate::forcing::assign_outcomes;
 use crate::monitor::LeaderMonitor;
 use crate::poller::{INITIAL_POLL_WIDTH, ProgressPoller};
 use crate::queue::QueueAccess;
@@ -75,6 +76,8 @@ pub struct ProducerConfig {
     /// Random, so that no other process has the same fence.
     pub nonce: Digest,
     pub block_interval: Duration,
+    /// Whether the first fence takes the write lease.
+    pub takes_lease: bool,
     /// The last `ProducerOutput::commit_times` of this writer's earlier process, with their ages at the start of this one.
     pub commit_times: Vec<CommitTime>,
 }
@@ -91,6 +94,8 @@ pub struct Producer<Reply> {
     poller: ProgressPoller,
     beacon: BeaconSubmitter,
     return_detector: ClockReturnDetector,
+    /// When the validators are next asked for the queue's `awaited_height`.
+    awaited_poll_time: Option<Duration>,
     last_commit_time: Duration,
     counters: ClientCounters,
     output: ProducerOutput<Reply>,
@@ -98,7 +103,7 @@ pub struct Producer<Reply> {
 
 impl<Reply> Producer<Reply> {
     pub fn new(config: ProducerConfig, light_client: LightClient, now: Now) -> Self {
-        let ProducerConfig { producer, signer, nonce, block_interval, commit_times } = config;
+        let ProducerConfig { producer, signer, nonce, block_interval, takes_lease, commit_times } = config;
         let committee = light_client.get_chain().get_committee().clone();
         let generation = light_client.get_chain().get_cursor(producer).next.generation;
         let spacing = compute_writer_spacing(producer, block_interval);
@@ -118,10 +123,14 @@ impl<Reply> Producer<Reply> {
             committee,
             producer,
             light_client,
+            awaited_poll_time: None,
             last_commit_time: now.elapsed,
             counters: ClientCounters::default(),
             output: ProducerOutput::default(),
         };
+        if takes_lease {
+            state.stream.request_lease();
+        }
         state.follow_leader(now);
         state
     }
@@ -134,6 +143,9 @@ impl<Reply> Producer<Reply> {
         if self.compute_empty_batch_delay(now) == Some(Duration::ZERO) {
             self.verify_deferred_report(now);
         }
+        let awaited_height = queue.lock_queue().awaited_height;
+        self.fetch_awaited_commit(now, awaited_height);
+        self.update_lease(now, queue);
         self.beacon.update_gate(
             now,
             self.light_client.get_chain().get_ledger(),
@@ -143,7 +155,6 @@ impl<Reply> Producer<Reply> {
             queue.lock_queue().close_queue(WriteError::Superseded { generation });
         }
         while self.stream.is_window_open()
-            && self.claim_instructions(now)
             && let Some((writes, queue_time)) = self.batcher.take_sealed_writes()
         {
             queue.lock_queue().record_compression(writes.queued_bytes, writes.sealed.payload.len());
@@ -221,8 +232,11 @@ impl<Reply> Producer<Reply> {
     }
 
     pub fn get_status(&self) -> ClientStatus {
+        let (lease, lease_batch_count) = self.describe_lease();
         ClientStatus {
             phase: self.stream.get_phase(),
+            lease,
+            lease_batch_count,
             committed_height: self.get_height(),
             view: self.light_client.get_view(),
             leader: self.light_client.get_leader(),
@@ -349,27 +363,8 @@ impl<Reply> Producer<Reply> {
     }
 
     fn list_forced_outcomes(&self, draw_keys: &[(u32, String)]) -> Vec<ForcedOutcome> {
-        assign_outcomes(self.get_ledger(), self.producer, self.list_uncommitted_headers(), draw_keys)
-    }
-
-    /// Returns whether this writer holds the claims that the next sealed batch needs. Otherwise it claims for all sealed
-    /// batches, so that they wait for one commit together. Requires an open window.
-    fn claim_instructions(&mut self, now: Now) -> bool {
-        let list_keys = || self.batcher.list_sealed_writes().map(|writes| &writes.draws.keys);
-        let (ledger, producer) = (self.get_ledger(), self.producer);
-        let has_claim = |forced: &ForcedOutcome| {
-            ledger.get_instruction_claim(&forced.key).is_some_and(|claim| claim.producer == producer)
-        };
-        if list_keys().next().is_none_or(|keys| self.list_forced_outcomes(keys).iter().all(has_claim)) {
-            return true;
-        }
-        let uses = assign_outcomes(ledger, producer, self.list_uncommitted_headers(), list_keys().flatten());
-        let claims = list_missing_claims(ledger, self.list_uncommitted_headers(), uses);
-        // Without claims, the batch adds one of the heights after which another writer's claim is overdue.
-        if !claims.is_empty() || !self.has_uncommitted_batch() {
-            self.send_empty_batch(now, BatchDraws { instructions: claims, ..BatchDraws::default() });
-        }
-        false
+        let draw_keys = if self.stream.holds_lease() { draw_keys } else { &[] };
+        assign_outcomes(self.get_ledger(), self.list_uncommitted_headers(), draw_keys)
     }
 
     /// Requires an open window. The batch's first request arrived at `start_time`.
@@ -426,6 +421,7 @@ impl<Reply> Producer<Reply> {
             self.monitor.transfer.announcer.get_repeat_time(),
             self.batcher.get_next_deadline(),
             self.deferral.get_deadline(),
+            self.awaited_poll_time,
             self.return_detector.get_next_deadline(),
         ];
         let poll_time = self.compute_poll_time().min(self.beacon.get_next_deadline());

@@ -7,7 +7,7 @@ use wildgate_beacon::{DrawGate, RoundRefusal};
 use wildgate_consensus::ChainState;
 use wildgate_payload::{Record, Request};
 use wildgate_types::limits::{MAX_BATCH_RECORD_COUNT, MAX_IDEMPOTENCY_KEY_BYTES, MAX_REQUEST_BYTES};
-use wildgate_types::{ForcedOutcome, Parameters, Round};
+use wildgate_types::{ForcedOutcome, Height, Parameters, Round};
 
 use crate::{MAX_PENDING_OUTCOME_BYTES, WriteError};
 
@@ -48,6 +48,12 @@ pub struct WriteQueue<Reply> {
     batch_bytes: usize,
     pub gate: DrawGate,
     closing_error: Option<WriteError>,
+    /// The generation in which this writer holds the write lease. The queue is emptied when it loses that.
+    pub(crate) lease_generation: Option<u64>,
+    /// Set it to make the producer take the write lease.
+    pub is_lease_requested: bool,
+    /// Set it to a height that another writer has seen committed. The producer then gets that commit without delay.
+    pub awaited_height: Height,
 }
 
 /// Lets the producer lock a queue that writers share for short steps only, never while it signs or verifies.
@@ -71,7 +77,16 @@ impl<Reply> WriteQueue<Reply> {
             batch_bytes: TARGET_PAYLOAD_BYTES,
             gate: DrawGate::new(chain.get_ledger(), unix_ms),
             closing_error: None,
+            lease_generation: None,
+            is_lease_requested: false,
+            awaited_height: Height(0),
         }
+    }
+
+    /// If this succeeds, a write that is pushed under the same lock is committed in the tenure `generation` or never.
+    pub fn check_lease(&self, generation: u64) -> Result<(), WriteError> {
+        self.get_closing_error().map_or(Ok(()), Err)?;
+        (self.lease_generation == Some(generation)).then_some(()).ok_or(WriteError::LeaseNotHeld)
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -171,6 +186,7 @@ impl<Reply> WriteQueue<Reply> {
         reply: Reply,
     ) -> Result<(), WriteError> {
         self.parameters.allow_forced_draws.then_some(()).ok_or(WriteError::ForcedDrawsDisabled)?;
+        self.lease_generation.ok_or(WriteError::LeaseNotHeld)?;
         let instruction = ForcedOutcome { key, outcome, record_index: None };
         let byte_count = instruction.count_bytes();
         if byte_count > MAX_PENDING_OUTCOME_BYTES {
@@ -224,6 +240,10 @@ impl<Reply> WriteQueue<Reply> {
     /// Fails the queued requests and all later ones with `error`.
     pub fn close_queue(&mut self, error: WriteError) {
         self.closing_error.get_or_insert(error);
+        self.discard_writes();
+    }
+
+    pub(crate) fn discard_writes(&mut self) {
         (self.writes, self.byte_count) = (VecDeque::new(), 0);
     }
 }

@@ -1,6 +1,6 @@
 //! A writer's work for the beacon: its clock, the closure of rounds on demand, and the rounds that leaders leave out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -56,6 +56,8 @@ pub(crate) struct BeaconSubmitter {
     claims: Vec<RoundClaim>,
     /// On demand: the gate's state for the next header.
     reservation: Reservation,
+    /// The cutoffs of headers that a revoked lease has invalidated, oldest first.
+    revoked_notices: VecDeque<DrawNotice>,
 }
 
 pub(crate) fn build_operator_envelope(message: Message) -> Envelope {
@@ -88,7 +90,18 @@ impl BeaconSubmitter {
             release_time: None,
             claims: Vec::new(),
             reservation: Reservation { taken_round: Round(0), grace_ms: 0 },
+            revoked_notices: VecDeque::new(),
         }
+    }
+
+    /// Repeats the entries and cutoffs of `headers`, which will never be committed. The rounds that they close stay open.
+    pub fn discard_headers(&mut self, ledger: &BeaconLedger, headers: Vec<BatchHeader>) {
+        let has_cutoff =
+            |notice: &DrawNotice| matches!(notice, DrawNotice::Cutoffs(list) if !list.is_empty());
+        self.revoked_notices
+            .extend(headers.into_iter().filter_map(|header| header.notice).filter(has_cutoff));
+        self.entries.resubmit_entries();
+        self.clock.limit_round(ledger.get_clock_round());
     }
 
     /// Makes sure that `round`, which a draw names, gets committed once it is due.
@@ -203,6 +216,7 @@ impl BeaconSubmitter {
     /// Whether an entry or a draw needs a header now, even without records.
     pub fn is_header_needed(&self, ledger: &BeaconLedger) -> bool {
         self.entries.has_ready_entry()
+            || !self.revoked_notices.is_empty()
             || self.cutoffs.has_ready_cutoff()
             || self.reservation.grace_ms > 0
             || self.clock.is_closure_needed(ledger, self.releasable_round)
@@ -232,6 +246,9 @@ impl BeaconSubmitter {
             self.reservation.grace_ms = 0;
             let is_needed = reservation.taken_round > closed_round || reservation.grace_ms > 0;
             return is_needed.then_some(DrawNotice::Reservation(reservation));
+        }
+        if let Some(notice) = self.revoked_notices.pop_front() {
+            return Some(notice);
         }
         // A fence is replaced if an earlier process's is committed first.
         let cutoffs = if header.number.sequence == 0 { Vec::new() } else { self.cutoffs.take_cutoffs() };

@@ -2,6 +2,8 @@
 //!
 //! A stream starts with a fence, an empty batch of the next generation with a random nonce. Once it
 //! is committed, no batch of an earlier process with this writer key can ever be.
+//!
+//! A running stream fences itself again to take the write lease, and after another writer has taken that from it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,7 +13,7 @@ use wildgate_payload::SealedPayload;
 use wildgate_types::limits::{MAX_IN_FLIGHT_BATCH_COUNT, MAX_IN_FLIGHT_PAYLOAD_BYTES};
 use wildgate_types::{
     Batch, BatchHeader, BatchNumber, Committee, Digest, Ed25519Signature, Ed25519Signer, NodeKeys, Peer,
-    ProducerId, SignedBatchHeader, WriterMacKey,
+    ProducerId, SignedBatchHeader, WriterMacKey, build_lease_nonce,
 };
 
 use crate::deadline::PendingBatch;
@@ -59,12 +61,23 @@ pub enum ProducerPhase {
     },
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum LeaseStage {
+    None,
+    /// The next fence is a lease fence. It follows the commit of the batches in flight, which it would invalidate.
+    Requested,
+    Held,
+}
+
 pub(crate) struct BatchStream<Attachment> {
     committee: Arc<Committee>,
     producer: ProducerId,
     signer: HeaderSigner,
     nonce: Digest,
     phase: ProducerPhase,
+    /// Whether the generation of `next_number` is committed, and may be extended.
+    is_fenced: bool,
+    lease: LeaseStage,
     next_number: BatchNumber,
     previous: Digest,
     in_flight: VecDeque<InFlightBatch<Attachment>>,
@@ -81,7 +94,45 @@ impl<Attachment> BatchStream<Attachment> {
     ) -> Self {
         let next_number = BatchNumber { generation: committed_generation + 1, sequence: 0 };
         let (phase, in_flight) = (ProducerPhase::Fencing, VecDeque::new());
-        Self { committee, producer, signer, nonce, phase, next_number, previous: nonce, in_flight }
+        let (is_fenced, lease) = (false, LeaseStage::None);
+        Self {
+            committee,
+            producer,
+            signer,
+            nonce,
+            phase,
+            is_fenced,
+            lease,
+            next_number,
+            previous: nonce,
+            in_flight,
+        }
+    }
+
+    pub fn request_lease(&mut self) {
+        if self.lease == LeaseStage::None {
+            self.lease = LeaseStage::Requested;
+        }
+    }
+
+    pub fn holds_lease(&self) -> bool {
+        self.lease == LeaseStage::Held
+    }
+
+    /// Another writer's lease fence has ended this generation. Returns the headers in flight, which are never committed.
+    pub fn revoke_lease(&mut self) -> Vec<BatchHeader> {
+        self.lease = LeaseStage::None;
+        self.start_generation(self.next_number.generation);
+        self.in_flight.drain(..).map(|sent| sent.batch.signed_header.header).collect()
+    }
+
+    fn start_generation(&mut self, committed_generation: u64) {
+        self.next_number = BatchNumber { generation: committed_generation.saturating_add(1), sequence: 0 };
+        self.is_fenced = false;
+    }
+
+    fn is_extendable(&self) -> bool {
+        self.is_fenced && self.lease != LeaseStage::Requested
     }
 
     pub fn get_phase(&self) -> ProducerPhase {
@@ -94,7 +145,9 @@ impl<Attachment> BatchStream<Attachment> {
 
     /// Whether the next batch must be the fence.
     pub fn is_fence_due(&self) -> bool {
-        self.phase == ProducerPhase::Fencing && self.in_flight.is_empty()
+        !matches!(self.phase, ProducerPhase::Superseded { .. })
+            && !self.is_extendable()
+            && self.in_flight.is_empty()
     }
 
     /// See `BatchHeader::compute_weighted_size`.
@@ -126,7 +179,7 @@ impl<Attachment> BatchStream<Attachment> {
 
     /// Whether a leader will accept one more batch.
     pub fn is_window_open(&self) -> bool {
-        self.phase == ProducerPhase::Active
+        self.is_extendable()
             && self.in_flight.len() < MAX_IN_FLIGHT_BATCH_COUNT
             && self.sum_in_flight_bytes() < MAX_IN_FLIGHT_PAYLOAD_BYTES
     }
@@ -139,6 +192,13 @@ impl<Attachment> BatchStream<Attachment> {
         complete_header: impl FnOnce(&mut BatchHeader),
         attachment: Attachment,
     ) -> &InFlightBatch<Attachment> {
+        if self.is_fence_due() {
+            if self.is_fenced {
+                self.start_generation(self.next_number.generation);
+            }
+            let is_lease_fence = self.lease == LeaseStage::Requested;
+            self.previous = if is_lease_fence { build_lease_nonce(self.nonce) } else { self.nonce };
+        }
         let mut header = sealed.build_header(self.producer, self.next_number, self.previous);
         complete_header(&mut header);
         let hash = header.compute_hash(&self.committee);
@@ -171,16 +231,19 @@ impl<Attachment> BatchStream<Attachment> {
         // Another process may have used the same number, so only the hash identifies the batch.
         let hash = header.compute_hash(&self.committee);
         if let Some(committed) = self.in_flight.pop_front_if(|oldest| oldest.hash == hash) {
-            self.phase = ProducerPhase::Active;
+            (self.phase, self.is_fenced) = (ProducerPhase::Active, true);
+            if header.is_lease_fence() {
+                self.lease = LeaseStage::Held;
+            }
             return Some(committed.attachment);
         }
         self.in_flight.clear();
         if self.phase == ProducerPhase::Fencing {
-            self.next_number = BatchNumber { generation: generation.saturating_add(1), sequence: 0 };
-            self.previous = self.nonce;
+            self.start_generation(generation);
         } else {
             // Fencing back would make two live processes supersede each other forever.
             self.phase = ProducerPhase::Superseded { generation };
+            (self.is_fenced, self.lease) = (false, LeaseStage::None);
         }
         None
     }

@@ -32,7 +32,7 @@ struct RootApi;
 /// never saved.
 #[utoipa::path(post, path = "/v1/records", tag = "records", request_body = WriteRequestSchema, params(
     ("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255,
-     description = "The same key and records always give the same receipt. Keys are scoped to a gateway."),
+     description = "The same key and records always give the same receipt, through any gateway."),
     ("allow_late" = Option<bool>, Query, nullable = false,
      description = "Saves a draw whose round is already due, as late. Set it only to retry a write whose result is unknown."),
 ), security((), ("write_token" = [])), responses(

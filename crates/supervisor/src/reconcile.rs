@@ -316,6 +316,10 @@ impl Supervisor {
                     history.was_ready || history.has_committed || settings.placement.hosts.len() > 1;
             }
             next.is_launch_complete = role == Role::Gateway && plan.ready_clock_ms.is_some();
+            if role == Role::Gateway && settings.scenario.get_node_count(role) > 1 {
+                let get_url = |gateway| self.addresses.get_node_url(gateway, &plan.lasting);
+                effects.faults.gateway_urls = settings.scenario.list_identities(role).map(get_url).collect();
+            }
             let mut losses = Vec::new();
             if role == Role::Validator {
                 if plan.is_provisional() && history.was_ready {

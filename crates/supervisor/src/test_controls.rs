@@ -36,9 +36,7 @@ async fn force_draw(
     State(supervisor): State<Arc<Supervisor>>,
     body: Bytes,
 ) -> Result<Json<ForcedDrawReceipt>, Problem> {
-    let receipt: ForcedDrawReceipt = supervisor.post_to_gateway(FORCED_DRAWS_PATH, body).await?;
-    supervisor.wait_for_gateways(receipt.height).await;
-    Ok(Json(receipt))
+    Ok(Json(supervisor.post_to_gateway(FORCED_DRAWS_PATH, body).await?))
 }
 
 impl Supervisor {
@@ -74,7 +72,7 @@ impl Supervisor {
         Err(response.json().await.map_err(convert_error)?)
     }
 
-    /// Makes the next draw on any gateway follow what was saved at `height`.
+    /// Makes each gateway's `next_draw_round` follow what was saved at `height`.
     async fn wait_for_gateways(&self, height: Height) {
         let read_status = async |url: &String| {
             self.http.get(format!("{url}/v1/status")).send().await?.json::<Status>().await

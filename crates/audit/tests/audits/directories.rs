@@ -11,6 +11,7 @@ use wildgate_payload::seal_batch;
 use wildgate_storage::{LOG_FILE_NAME, Log};
 use wildgate_types::{
     Digest, Height, LogRecord, Peer, Position, ProducerId, Round, SignerSet, ValidatorIndex, VotingState,
+    build_lease_nonce,
 };
 
 use crate::fixture::{
@@ -311,6 +312,49 @@ fn votes_without_a_proof_are_no_receipt_only_if_proofs_were_fsynced_and_no_log_i
     assert_eq!(run_audit(true), Verdict::Inconclusive, "validator 0 was rolled back");
     wipe_validator(directory.path(), 0);
     assert_eq!(run_audit(true), Verdict::Inconclusive);
+}
+
+/// Writer 1 starts with `fence_nonce`, and saves a key of writer 0.
+fn audit_key_on_two_gateways(fence_nonce: Digest) -> wildgate_audit::AuditReport {
+    let mut chain = TestChain::with_writers(2);
+    chain.append_records(&[build_request("c", &[BET])]);
+    (chain.producer, chain.fence_nonce) = (ProducerId(1), fence_nonce);
+    chain.append_records(&[]);
+    chain.append_records(&[build_request("c", &[BET])]);
+    chain.append_empty_blocks(3);
+    let directory = chain.write_data_dir();
+    edit_descriptor(directory.path(), |descriptor| {
+        descriptor.gateways.push(descriptor.gateways[0].clone());
+        descriptor.gateways[1].index = 1;
+    });
+    audit_data_dir(directory.path()).unwrap()
+}
+
+#[test]
+fn a_key_on_two_gateways_passes_only_before_the_first_lease() {
+    assert_eq!(audit_key_on_two_gateways(Digest::default()).verdict, Verdict::Passed);
+    let report = audit_key_on_two_gateways(build_lease_nonce(Digest::default()));
+    expect_violation(&report, Promise::Idempotency, "positions 0 and 1");
+}
+
+#[test]
+fn a_batch_of_a_revoked_lease_is_named() {
+    let mut chain = TestChain::with_writers(2);
+    chain.fence_nonce = build_lease_nonce(Digest::default());
+    chain.append_records(&[]);
+    let revoked_cursor = chain.light_client.get_chain().get_cursor(ProducerId(0));
+    chain.producer = ProducerId(1);
+    chain.append_records(&[]);
+    chain.producer = ProducerId(0);
+    chain.append_payload(seal_batch(&chain.committee, &[build_request("a", &[BET])]).unwrap(), |batch| {
+        (batch.header.number, batch.header.previous) = (revoked_cursor.next, revoked_cursor.last_hash);
+    });
+    chain.append_empty_blocks(3);
+    expect_violation(
+        &chain.run_audit(),
+        Promise::Integrity,
+        "batch 1.1 does not continue the stream of producer 0",
+    );
 }
 
 #[test]

@@ -44,7 +44,7 @@ pub fn edit_descriptor(data_dir: &Path, edit: impl FnOnce(&mut NetworkDescriptor
 pub struct TestChain {
     pub committee: Arc<Committee>,
     /// Has applied every block, including the last, which is only certified.
-    light_client: LightClient,
+    pub light_client: LightClient,
     /// From height 1, each with its certificate and its batches' shards.
     blocks: Vec<(Block, QuorumCertificate, Vec<ShardSet>)>,
     /// The writer's clock.
@@ -53,11 +53,19 @@ pub struct TestChain {
     pub forced_outcomes: Vec<ForcedOutcome>,
     /// Logs get no commit records, as when a validator has deferred its certificate checks.
     pub defers_commits: bool,
+    /// The writer of the next batches.
+    pub producer: ProducerId,
+    /// The nonce of a writer's first batch.
+    pub fence_nonce: Digest,
 }
 
 impl TestChain {
     /// Epochs have 4 heights, `beacon_lag` is 2, and any 2 of the 4 shards restore a batch.
     pub fn new() -> Self {
+        Self::with_writers(1)
+    }
+
+    pub fn with_writers(writer_count: u16) -> Self {
         let defaults = Parameters::new(VALIDATOR_COUNT.into(), 1_700_000_000);
         let parameters = Parameters {
             epoch_length: 4,
@@ -66,7 +74,7 @@ impl TestChain {
             allow_forced_draws: true,
             ..defaults
         };
-        let genesis = generate_genesis(SEED, Digest::default(), parameters, VALIDATOR_COUNT, 1);
+        let genesis = generate_genesis(SEED, Digest::default(), parameters, VALIDATOR_COUNT, writer_count);
         let committee = Arc::new(Committee::new(genesis).unwrap());
         Self {
             light_client: LightClient::new(committee.clone()),
@@ -75,6 +83,8 @@ impl TestChain {
             current_round: 1,
             forced_outcomes: Vec::new(),
             defers_commits: false,
+            producer: ProducerId(0),
+            fence_nonce: Digest::default(),
         }
     }
 
@@ -202,12 +212,13 @@ impl TestChain {
         payload: SealedPayload,
         edit_batch: impl FnOnce(&mut SignedBatchHeader),
     ) {
-        let (producer, verified_height) = (ProducerId(0), self.light_client.get_chain().get_height());
+        let (producer, verified_height) = (self.producer, self.light_client.get_chain().get_height());
         let cursor = self.light_client.get_chain().get_cursor(producer);
+        let previous = if cursor.next.generation == 0 { self.fence_nonce } else { cursor.last_hash };
         let header = BatchHeader {
             clock: Some(WriterClock { round: Round(self.current_round), verified_height }),
             forced_outcomes: std::mem::take(&mut self.forced_outcomes),
-            ..payload.build_header(producer, BatchNumber { generation: 1, ..cursor.next }, cursor.last_hash)
+            ..payload.build_header(producer, BatchNumber { generation: 1, ..cursor.next }, previous)
         };
         let signature = create_ed25519_signer(Peer::Producer(producer))
             .sign_digest(&header.compute_hash(&self.committee));

@@ -239,33 +239,14 @@ fn an_instruction_waits_until_a_header_assigns_it_to_a_draw() {
 }
 
 #[test]
-fn the_first_claim_holds_until_its_use_its_writers_fence_or_a_new_instruction_once_it_is_overdue() {
+fn a_claim_of_an_earlier_release_neither_ends_nor_uses_its_instruction() {
     let mut chain = TestChain::new(BeaconMode::Periodic);
-    let mut append_header = |producer, sequence, record_indexes: &[Option<u32>]| {
-        let build_element =
-            |&record_index| ForcedOutcome { key: "table".to_owned(), outcome: vec![1], record_index };
-        let header = BatchHeader {
-            number: BatchNumber { generation: 1, sequence },
-            forced_outcomes: record_indexes.iter().map(build_element).collect(),
-            ..build_draw_header(producer, 1, 0)
-        };
-        chain.append_block(&[], [header]);
-        chain.0.get_instruction_claim("table").map(|claim| claim.producer.0)
-    };
-    let claim = Some(wildgate_beacon::CLAIM_RECORD_INDEX);
-    assert_eq!(append_header(0, 1, &[claim]), None);
-    assert_eq!(append_header(1, 1, &[None, claim]), Some(1));
-    assert_eq!(append_header(0, 0, &[None, claim]), Some(1));
-    assert_eq!(append_header(1, 0, &[]), None);
-    assert!((0..100).all(|_| append_header(0, 1, &[claim]) == Some(0)));
-    assert_eq!(append_header(1, 1, &[claim]), Some(0));
-    assert_eq!(append_header(1, 1, &[None, claim]), Some(1));
-    assert_eq!(append_header(1, 1, &[Some(0)]), None);
-    // The new instruction precedes the height at which the claim is overdue.
-    assert_eq!(append_header(1, 1, &[None, claim, None]), Some(1));
-    assert!((1..32).all(|_| append_header(0, 1, &[claim]) == Some(1)));
-    assert_eq!(append_header(0, 1, &[]), None);
-    assert_eq!(append_header(0, 1, &[claim]), Some(0));
+    for (outcome, record_index) in [(vec![1], None), (Vec::new(), Some(u32::MAX))] {
+        let forced_outcomes = vec![ForcedOutcome { key: "table".to_owned(), outcome, record_index }];
+        chain.append_block(&[], [BatchHeader { forced_outcomes, ..build_draw_header(0, 1, 0) }]);
+    }
+    assert_eq!(chain.0.get_pending_outcomes()["table"].outcome, [1]);
+    assert_eq!(chain.get_draw_state(2, 2).forced_outcome, None);
 }
 
 /// The entries of a block, and its header's producer, round and distance to the verified height.

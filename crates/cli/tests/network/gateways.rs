@@ -129,7 +129,7 @@ fn gateway_rebuilds_a_corrupt_directory() {
 }
 
 #[test]
-fn two_gateways_have_separate_keys_and_one_log() {
+fn two_gateways_have_one_set_of_keys_and_one_log() {
     let network = TestNetwork::start_scenario("validators = 4\ngateways = 2");
     let urls: Vec<_> = network.read_descriptor().gateways.into_iter().map(|gateway| gateway.url).collect();
     std::thread::scope(|scope| {
@@ -138,9 +138,7 @@ fn two_gateways_have_separate_keys_and_one_log() {
         }
     });
     for url in &urls {
-        wait_until("the gateway has both streams", || {
-            get_json(&format!("{url}/v1/status"))["record_count"] == 40
-        });
+        assert_eq!(get_json(&format!("{url}/v1/status"))["record_count"], 20);
     }
     assert_eq!(read_all_records(&urls[0]), read_all_records(&urls[1]));
 }
@@ -231,7 +229,7 @@ fn restarted_gateway_serves_no_stale_answer_and_keeps_an_event_source_alive() {
 }
 
 #[test]
-fn key_index_of_another_network_or_writer_gives_no_receipt_and_hides_none() {
+fn key_index_of_another_network_or_gateway_gives_no_false_receipt_and_hides_none() {
     let network = TestNetwork::start_scenario("validators = 4\ngateways = 2");
     let other = TestNetwork::with_permit(None);
     other.run_successfully(&["up", "--detach", "--validators", "4"]);
@@ -240,7 +238,7 @@ fn key_index_of_another_network_or_writer_gives_no_receipt_and_hides_none() {
     let own_path = own.data_dir.unwrap().join("idempotency.index");
     let first_receipt = save_bet(&own.url, "first");
     for (key, source) in [("sibling", sibling), ("foreign", foreign)] {
-        save_bet(&source.url, key);
+        let source_receipt = save_bet(&source.url, key);
         let source_path = source.data_dir.unwrap().join("idempotency.index");
         let saved_size = source_path.metadata().unwrap().len();
         wait_until("the key is indexed", || source_path.metadata().unwrap().len() > saved_size + 128);
@@ -248,7 +246,8 @@ fn key_index_of_another_network_or_writer_gives_no_receipt_and_hides_none() {
         std::fs::copy(&source_path, &own_path).unwrap();
         restart_gateway(&network);
         let record_count = network.get_json("/v1/status")["record_count"].clone();
-        assert_eq!(save_bet(&own.url, key)["first_position"], record_count, "{key}");
+        let expected = if key == "sibling" { &source_receipt["first_position"] } else { &record_count };
+        assert_eq!(&save_bet(&own.url, key)["first_position"], expected, "{key}");
         assert_eq!(save_bet(&own.url, "first"), first_receipt);
     }
 }
@@ -262,7 +261,7 @@ fn sixty_gateways_save_writes_and_submit_an_omitted_round_about_once() {
     let draw_path = submit_draw(&network);
     let round = network.get_json(&draw_path)["round"].as_u64().unwrap();
     let urls: Vec<_> = network.read_descriptor().gateways.into_iter().map(|gateway| gateway.url).collect();
-    std::thread::scope(|scope| urls.iter().for_each(|url| _ = scope.spawn(|| save_bet(url, "bet"))));
+    std::thread::scope(|scope| urls.iter().for_each(|url| _ = scope.spawn(|| save_bet(url, url))));
     for url in &urls {
         // Reading the draw makes the gateway request its round.
         wait_until("the gateway has every record", || read_all_records(url).len() == 61);

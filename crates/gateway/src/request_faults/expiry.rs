@@ -46,10 +46,7 @@ impl RequestFaults {
         else {
             return;
         };
-        let check_draws = || {
-            admitter.check_deferred_draws(&write.request, write.allow_late)?;
-            admitter.client.check_draws(&write.request, write.allow_late)
-        };
+        let check_draws = || admitter.check_draws(write);
         match check_draws() {
             // Another draw has closed the round, so the app gets the answer of this fault.
             Err(WriteError::PublicRound { .. }) if mode == ExpiryMode::Refuse => {

@@ -47,7 +47,7 @@ pub(crate) struct RequestFaults {
     /// Where the selected requests are reported.
     pub activity: Arc<ActivityLog>,
     pub remote_nodes: Arc<RemoteNodes>,
-    faults: watch::Receiver<NodeFaults>,
+    pub faults: watch::Receiver<NodeFaults>,
     selector: Arc<RequestSelector>,
     operators: OperatorClient,
     /// By idempotency key, so that a retry does not overtake its held first attempt.

@@ -92,6 +92,10 @@ pub(crate) struct AttemptFaults {
 }
 
 impl RequestFaults {
+    pub fn has_write_fault(&self) -> bool {
+        self.has_action(RequestAction::is_about_writes)
+    }
+
     /// `WriteAdmitter::admit_write` with the faults in force. `body` is what `write` was parsed from.
     pub fn admit_write(
         self: &Arc<Self>,
@@ -100,26 +104,27 @@ impl RequestFaults {
         headers: &HeaderMap,
         body: &[u8],
     ) -> Result<(Admission, Option<AttemptFaults>), Problem> {
-        if !self.has_action(RequestAction::is_about_writes) {
+        if !self.has_write_fault() {
             return Ok((admitter.admit_write(write)?, None));
         }
         let key_hash = write.get_key_hash();
         let release = key_hash.and_then(|key_hash| self.holds.lock().get(&key_hash).cloned());
-        let (mut selections, subjects) = if release.is_some() || admitter.is_retry(key_hash)? {
-            key_hash.inspect(|key_hash| _ = self.write_events.send(WriteEvent::Retry(*key_hash)));
-            (Selections { release, ..Selections::default() }, WriteSubjects::default())
-        } else {
-            let request = RequestSummary::from_write(write.request.idempotency_key.as_deref(), body)
-                .with_client(headers);
-            let selections = self.select_faults(&write, &request);
-            if selections
-                .as_ref()
-                .map_or(true, |selections| selections.hold.is_some() || selections.drop.is_some())
-            {
-                admitter.record_deferral(&write.request.records);
-            }
-            (selections?, request.list_subjects())
-        };
+        let (mut selections, subjects) =
+            if release.is_some() || write.is_known_to_holder || admitter.is_retry(key_hash)? {
+                key_hash.inspect(|key_hash| _ = self.write_events.send(WriteEvent::Retry(*key_hash)));
+                (Selections { release, ..Selections::default() }, WriteSubjects::default())
+            } else {
+                let request = RequestSummary::from_write(write.request.idempotency_key.as_deref(), body)
+                    .with_client(headers);
+                let selections = self.select_faults(&write, &request);
+                if selections
+                    .as_ref()
+                    .map_or(true, |selections| selections.hold.is_some() || selections.drop.is_some())
+                {
+                    admitter.record_deferral(&write.request.records);
+                }
+                (selections?, request.list_subjects())
+            };
         let loss = selections.loss.as_ref().and_then(create_loss_window);
         let early_loss = selections.drop.as_ref().or(selections.hold.as_ref()).and_then(create_loss_window);
         let receipt_delay = selections.delay.as_ref().and_then(|selection| match selection.action {
@@ -215,7 +220,7 @@ impl RequestFaults {
     /// Tells the writes that wait for this one.
     fn admit_and_announce(
         &self,
-        admitter: &WriteAdmitter,
+        admitter: &Arc<WriteAdmitter>,
         write: ParsedWrite,
         subjects: WriteSubjects,
     ) -> Result<Admission, Problem> {

@@ -31,7 +31,9 @@ impl<Reply> Producer<Reply> {
     /// Whether nothing that `progress` claims would change this writer's receipts, recipient or draws.
     fn is_routine(&self, progress: &Progress) -> bool {
         let is_relevant = |header: &BatchHeader| {
-            header.producer == self.producer || self.beacon.is_header_relevant(self.get_ledger(), header)
+            header.producer == self.producer
+                || header.is_lease_fence()
+                || self.beacon.is_header_relevant(self.get_ledger(), header)
         };
         self.monitor.has_certificate()
             && !self.claims_later_view(&progress.sync_info)
@@ -93,6 +95,7 @@ impl<Reply> Producer<Reply> {
             self.batcher.record_progress();
             self.delivery.restart_timer(now.elapsed);
         }
+        self.detect_revocation();
         self.last_commit_time = now.elapsed;
         self.beacon.record_segment(now, self.light_client.get_chain().get_ledger(), &segment);
         self.output.events.push(ChainEvent::Committed(Box::new(Commit { segment, payloads })));

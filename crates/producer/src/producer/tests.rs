@@ -59,6 +59,7 @@ impl Fixture {
             signer: HeaderSigner::new(&committee, producer, &keys),
             nonce: Digest::default(),
             block_interval: INTERVAL,
+            takes_lease: false,
             commit_times: Vec::new(),
         };
         let mut producer = Producer::new(config, LightClient::new(committee.clone()), now);
