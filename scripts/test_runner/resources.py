@@ -15,9 +15,9 @@ RULES_PATH = REPOSITORY / "tests/jobs.toml"
 DURATIONS_PATH = REPOSITORY / "tests/durations.tsv"
 DURATIONS_HEADER = "seconds\tcpu_seconds\tjob\n"
 # A test that waits on timers reserves this multiple of its mean CPU use, for its bursts.
-HEADROOM_FACTOR = 2.0
+HEADROOM_FACTOR = 3.0
 # Both are multiples of a power of two, so that the sums of weights are exact.
-MIN_WEIGHT = 0.25
+MIN_WEIGHT = 0.5
 WEIGHT_STEP = 0.125
 # A CPU-bound test gets one thread for each such amount of CPU time.
 CPU_TIME_PER_THREAD_S = 60

@@ -36,11 +36,6 @@ def split_cores(cores: Sequence[int]) -> list[CoreGroup]:
     return [CoreGroup(group_cores, len(group_cores)) for group_cores in slices]
 
 
-def get_priority(job: Job) -> float:
-    """A heavy job ranks earlier than a light one of equal duration, because it is harder to fit later."""
-    return float(job.expected_duration_s * job.weight**0.5)
-
-
 def assign_jobs(ready_jobs: Sequence[Job], groups: Sequence[CoreGroup]) -> Iterator[tuple[Job, CoreGroup]]:
     """Adds each job that fits to the fullest group, which leaves empty groups for the exclusive jobs."""
     capacities = [group.get_free_capacity() for group in groups]
@@ -71,7 +66,7 @@ def start_worker(execute: Executor, job: Job, cores: Sequence[int]) -> tuple[Con
 
 def run_queue(jobs: Sequence[Job], groups: Sequence[CoreGroup], execute: Executor) -> Iterator[Execution]:
     """Yields each job's execution when it ends. A prerequisite that is not among `jobs` counts as passed."""
-    pending = {job.name: job for job in sorted(jobs, key=get_priority, reverse=True)}
+    pending = {job.name: job for job in sorted(jobs, key=lambda job: -job.expected_duration_s)}
     unpassed_names = set(pending)
     running: dict[Connection, tuple[Job, CoreGroup, BaseProcess]] = {}
     try:

@@ -75,8 +75,8 @@ def test_job_that_times_out_keeps_its_logs(tmp_path: Path) -> None:
     ("settings", "measurement", "expected_weight"),
     [
         (Settings(default_duration_s=30), None, 1),
-        (Settings(), Measurement(100, 1), 0.25),
-        (Settings(), Measurement(10, 10), 2),
+        (Settings(), Measurement(100, 1), 0.5),
+        (Settings(), Measurement(10, 10), 3),
         (Settings(), Measurement(10, 39), 4),
         (Settings(weight=4), Measurement(100, 1), 4),
         (Settings(is_cpu_bound=True), Measurement(50, 50), 1),
