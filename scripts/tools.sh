@@ -12,10 +12,10 @@ install_node_modules() {
         npm ci --ignore-scripts --no-audit --no-fund --loglevel error
 }
 
-# Neither Debian nor conda-forge has a package of it. An unoptimized build is ready sooner.
+# Neither Debian nor conda-forge has a package of it. Unoptimized, it would scan the licenses for 25 minutes of CPU time.
 install_cargo_about() {
     PATH=$PWD/target/tools/bin:$PATH
-    env --unset CARGO_TARGET_DIR CARGO_PROFILE_DEV_DEBUG=0 \
+    env --unset CARGO_TARGET_DIR CARGO_PROFILE_DEV_DEBUG=0 CARGO_PROFILE_DEV_OPT_LEVEL=1 \
         cargo install --quiet --locked --debug --features cli --root target/tools cargo-about@0.9.3
 }
 
