@@ -66,3 +66,5 @@ A plan's version was its count of changes. A minority retries a postponed wipe t
 did. Not counting retries would leave the same fault for repeating faults and commands. A count of changes that a majority has
 acknowledged fails if the partition falls between that increment and its replication. The version now starts with the last time at
 which its machine reached a majority, which stands still in a minority. This was found by reading, and is tested on the plan alone.
+
+[One controller](controller.md) has replaced the registration, the merging of plans and the permits that this file describes.

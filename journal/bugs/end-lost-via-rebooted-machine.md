@@ -17,3 +17,5 @@
 `test_launch_fault_returns_beside_rebooted_machine` is expected to fail.
 
 **Tests:** `test_end_lost_via_rebooted_machine`, `ends_of_outdated_minorities_reach_the_running_plan_through_restarted_machines`.
+
+**Closed** by [the controller](../controller.md). A rebooted machine has no plan of its own. `test_rebooted_machine_in_minority_starts_no_launch_fault` shows it.

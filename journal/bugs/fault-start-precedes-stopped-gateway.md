@@ -18,3 +18,5 @@ the directive. So can those to a process that stops in the milliseconds between 
 injecting a fault beside one stopped gateway. A barrier before each request of a gateway has not been tried.
 
 **Test:** `test_fault_start_precedes_stopped_gateway`.
+
+**Closed** by [the controller](../controller.md). A stopped gateway reads its directive before its next request, and no command waits for it.

@@ -14,3 +14,5 @@ Clearing the time at each update from a coordinator fixed that. But the model te
 or when the coordinator returned during the request. That is worse, so both were undone.
 
 **Tests:** `test_fewer_changes_win_even_partition` and `test_change_before_detection_wins_even_partition` are expected to fail.
+
+**Closed** by [the controller](../controller.md). Neither side of an even partition accepts a change. `test_even_partition_refuses_changes_on_both_sides` shows it.

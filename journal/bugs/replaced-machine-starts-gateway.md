@@ -10,3 +10,5 @@
   Only a supersession that followed an adoption restarted the process. The command now restarts a superseded process, only on its own machine, since the plan names a replaced machine and its replacement alike.
   `test_adoption_restarts_only_superseded_gateway` shows it.
 - **Tests:** `test_replaced_adopter_takes_writes_back` and `test_replaced_machine_starts_crashed_gateway` are expected to fail.
+
+**Closed** by [the controller](../controller.md). A gateway starts only while the controller confirms its incarnation. Both tests pass.

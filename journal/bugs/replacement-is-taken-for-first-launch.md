@@ -13,3 +13,5 @@
 - **Limits:** Both are reasoned, not reproduced. A registration counts responses across attempts, so one that lasts through a responder's whole replacement counts the predecessor. The successor misses that
   incarnation if its majority has heard nothing of the registering machine. A replacement that an earlier release made a witness keeps its gaps.
 - **Tests:** `test_replacement_is_taken_for_first_launch` and `neither_of_two_conflicting_incarnations_counts_as_first`. `test_late_machine_counts_replacement_after_majority` shows that the new wait ends.
+
+**Closed** by [the controller](../controller.md). The committed plan records which machines have run, and the registration is gone. The seeded test of the protocol asserts one first start per machine.

@@ -17,3 +17,5 @@ replacement's fault. Skipping ids after a replacement was rejected, since nothin
 after 2,000 of them, a fault that a command had ended in the minority returned. A separate list of expiries would change the machines' messages.
 
 **Tests:** `test_replacement_reuses_ended_id`, `end_in_a_minority_does_not_apply_to_a_replacements_fault_with_the_same_id`.
+
+**Closed** by [the controller](../controller.md). Only the controller issues ids. `test_replaced_controller_reuses_no_id` shows it.

@@ -17,3 +17,5 @@ Equal ids on both sides would not rise, and the fault limits recognize a new fau
 `test_minority_id_ends_scheduled_fault_after_partition` is expected to fail.
 
 **Tests:** `test_scheduled_fault_has_two_ids`, `end_of_a_scheduled_fault_applies_to_the_same_start_in_the_same_term`.
+
+**Closed** by [the controller](../controller.md). Only the controller runs the schedule. `test_scheduled_fault_starts_once_in_partition` shows it.

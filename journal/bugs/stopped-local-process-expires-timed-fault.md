@@ -18,3 +18,5 @@ Refusing the fault if such a process is still stopped after 10 s was tried. It a
 which works without it, because the targets are selected after the wait.
 
 **Test:** `test_stopped_local_process_expires_timed_fault`.
+
+**Closed** by [the controller](../controller.md). A fault with a `duration` waits for no stopped process.

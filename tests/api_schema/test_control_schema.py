@@ -43,7 +43,7 @@ def test_each_operation_answers_as_documented(tmp_path: Path) -> None:
         assert not any(keyword in json.dumps(document) for keyword in ["oneOf", "anyOf", '"uint'])
         for path, path_names in [("/v1/faults", []), ("/v1/faults/{id}", ["id"])]:
             parameters = document["paths"][path]["delete"]["parameters"]
-            assert [parameter["name"] for parameter in parameters] == [*path_names, "repeated", "request_id"]
+            assert [parameter["name"] for parameter in parameters] == [*path_names, "request_id"]
         operations = [
             (method, path, item[method])
             for method in METHOD_ORDER

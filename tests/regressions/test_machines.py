@@ -221,45 +221,45 @@ def replace_machine(cluster, machine):
 @pytest.mark.needs("root", "nft")
 @pytest.mark.parametrize("has_reached_majority", [True, False])
 def test_replacement_is_taken_for_first_launch(create_cluster, has_reached_majority):
-    """`uninformed` misses the first start of `last`, and is the only machine with which `replaced` registers again."""
+    """A fresh copy is admitted only by a majority that knows its predecessor, or by all machines."""
     cluster = create_cluster(4, has_namespaces=True)
     cluster.init_network("validators = 4\nepoch_length = 8")
-    uninformed, replaced, witness, last = cluster.machines
-    cluster.start_machines([uninformed, replaced, witness])
+    first, replaced, witness, last = cluster.machines
+    cluster.start_machines([first, replaced, witness])
     cluster.retry_write().require_body()
-    cluster.set_partition([uninformed])
     cluster.start_machines([last])
-    require_setup(read_history(last)["is_replacement"] is False, "the last machine has not registered")
-    cluster.set_partition([uninformed, replaced])
+    require_setup(wait_until(lambda: read_history(last)["is_replacement"] is False, 60), "`last` is not admitted")
+    cluster.set_partition([first, replaced])
     replace_machine(cluster, replaced)
+    assert read_history(replaced)["is_replacement"] is None
     if has_reached_majority:
         cluster.set_partition([])
-        has_majority = wait_until(lambda: not read_history(replaced)["lacks_lasting_state"], 60)
-        require_setup(has_majority, "the replacement has reached no majority")
+        assert wait_until(lambda: read_history(replaced)["is_replacement"], 60)
     witness.kill_processes()
     last.kill_processes()
     cluster.set_partition([])
 
     replace_machine(cluster, last)
-    assert read_history(last)["is_replacement"] is (True if has_reached_majority else None)
+    assert first.heal_faults().status == 503
+    assert read_history(last)["is_replacement"] is None
     cluster.start_machines([witness])
-    assert wait_until(lambda: read_history(last)["is_replacement"], 30)
+    assert wait_until(lambda: read_history(last)["is_replacement"] and read_history(replaced)["is_replacement"], 30)
 
 
-@pytest.mark.needs("root", "nft")
-def test_late_machine_counts_replacement_after_majority(create_cluster):
-    """`late` never reaches `unreachable`, so its quorum needs the replacement, whose majority needs `late`."""
-    cluster = create_cluster(4, has_namespaces=True)
+def test_late_machine_and_replacement_are_admitted_once_all_machines_answer(create_cluster):
+    """Neither votes, and the two other machines are no majority."""
+    cluster = create_cluster(4, has_namespaces=False)
     cluster.init_network("validators = 4")
-    _, replaced, unreachable, late = cluster.machines
+    _, replaced, _, late = cluster.machines
     cluster.start_machines(cluster.machines[:3])
     cluster.retry_write().require_body()
     replace_machine(cluster, replaced)
-    require_setup(read_history(replaced)["lacks_lasting_state"], "the replacement has reached a majority")
-    run_ip_commands([f"route add unreachable {unreachable.name}"], late.prefix)
+    assert replaced.heal_faults().status == 503
+    assert read_history(replaced)["is_replacement"] is None
 
     cluster.start_machines([late])
     assert wait_until(lambda: read_history(late)["is_replacement"] is False, 30)
+    assert wait_until(lambda: read_history(replaced)["is_replacement"], 30)
 
 
 def test_late_machine_serves_stale_reads(create_cluster):

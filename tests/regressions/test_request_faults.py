@@ -2,6 +2,7 @@
 
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -90,21 +91,23 @@ def test_file_size_limit_skips_request_faults(start_network):
 
 @pytest.mark.parametrize("limit", [{"count": 1}, {"once_per_kind": True}], ids=["count", "once_per_kind"])
 def test_fault_count_exceeded_on_two_machines(start_cluster, limit):
-    """The pause extends the time in which the second machine has not heard of the first one's selection."""
+    """The pause keeps the second machine from hearing of the first one's selection before its own request."""
     cluster = start_cluster(4, "gateways = 2", validator_count=4)
     for index in range(2):
         cluster.retry_write(index=index).require_body()
     cluster.inject_fault("refuse_write", **limit)
-    with cluster.pause_supervisors():
-        statuses = [cluster.write_records(index=index).status for index in range(2)]
-    assert statuses == [429, 200], f"the refusals exceed {limit}"
+    with ThreadPoolExecutor() as executor:
+        with cluster.pause_supervisors():
+            writes = [executor.submit(cluster.write_records, index=index) for index in range(2)]
+            time.sleep(0.5)
+        statuses = sorted(write.result().status for write in writes)
+    assert statuses == [200, 429], f"the refusals exceed {limit}"
 
 
-def test_gateways_of_one_machine_count_a_remote_selection_once(start_cluster):
+def test_four_gateways_on_two_machines_share_one_count(start_cluster):
     cluster = start_cluster(2, "gateways = 4", validator_count=4)
     for index in range(4):
         cluster.retry_write(index=index).require_body()
     cluster.inject_fault("refuse_write", count=4)
-    with cluster.pause_supervisors():
-        statuses = [cluster.write_records(index=index % 4).status for index in range(8)]
+    statuses = [cluster.write_records(index=index % 4).status for index in range(8)]
     assert statuses == [429] * 4 + [200] * 4

@@ -116,7 +116,6 @@ def assert_no_process_starts(machine, pids):
 
 
 @pytest.mark.needs("root")
-@pytest.mark.open_bug("the replaced machine started a gateway", is_intermittent=True)
 def test_replaced_adopter_takes_writes_back(stack, tmp_path, named_cluster):
     cluster, replaced = named_cluster, named_cluster.machines[3]
     cluster.adopt_gateway(replaced)
@@ -133,12 +132,10 @@ def test_replaced_adopter_takes_writes_back(stack, tmp_path, named_cluster):
 
 
 def has_joined(history_path):
-    history = json.loads(history_path.read_text())
-    return history["is_replacement"] and not history["lacks_lasting_state"]
+    return json.loads(history_path.read_text())["is_replacement"]
 
 
 @pytest.mark.needs("root")
-@pytest.mark.open_bug("the replaced machine started a gateway", is_intermittent=True)
 def test_replaced_machine_starts_crashed_gateway(stack, tmp_path, named_cluster):
     cluster, replaced = named_cluster, named_cluster.machines[0]
     fault_id = cluster.inject_fault("gateway_crash")
@@ -168,21 +165,16 @@ def test_heal_restarts_gateway_after_removed_replacement(stack, tmp_path, named_
 
 
 @pytest.mark.needs("root")
-@pytest.mark.parametrize("is_reported_before_heal", [True, False])
-def test_replaced_machine_supersedes_replacement(stack, tmp_path, named_cluster, is_reported_before_heal):
+def test_replaced_machine_starts_no_node_after_reboot(stack, tmp_path, named_cluster):
     cluster, replaced = named_cluster, named_cluster.machines[0]
     replaced.kill_processes()
     replace_first_machine(stack, tmp_path, cluster)
-    if not is_reported_before_heal:
-        send_signal([cluster.get_state()["gateways"][0]["pid"]], signal.SIGSTOP)
+    gateway_pid = cluster.get_state()["gateways"][0]["pid"]
     cluster.start_machines([replaced])
-    replaced_url = cluster.get_url().replace(replaced.name, replaced.host.address)
-    require_setup(wait_until(lambda: send_request(replaced_url, "/readyz").status == 200, 40), "no fence was committed")
-    replaced.kill_processes()
-    if is_reported_before_heal:
-        require_setup(wait_until(lambda: "supersessions" in str(cluster.get_state()), 20), "the gateway sent no report")
     cluster.assert_command("heal")
-    assert cluster.retry_write(timeout_s=30).status == 200
+    assert_no_process_starts(replaced, list_process_tree(replaced.launcher.pid))
+    assert json.loads((replaced.directory / "network.json").read_text())["gateways"][0]["pid"] is None
+    assert (cluster.retry_write(timeout_s=30).status, is_running(gateway_pid)) == (200, True)
 
 
 @pytest.mark.needs("root")
@@ -240,10 +232,10 @@ def test_status_wait_exceeds_duration(stack, network):
 
 def test_paused_coordinator_blocks_new_fault(start_cluster):
     cluster = start_cluster(4, validator_count=4)
-    coordinator = cluster.machines[1]
-    coordinator.signal_processes(signal.SIGSTOP)
+    controller = cluster.find_controller()
+    controller.signal_processes(signal.SIGSTOP)
     assert cluster.request_fault("refuse_write").status == 200
-    coordinator.signal_processes(signal.SIGCONT)
+    controller.signal_processes(signal.SIGCONT)
     assert not wait_until(lambda: len(cluster.get_state()["faults"]) != 1, 3)
 
 

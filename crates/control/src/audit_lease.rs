@@ -1,4 +1,4 @@
-//! The coordinator's lease on the writer identity that audits share. A validator keeps one connection per identity.
+//! The controller's lease on the writer identity that audits share. A validator keeps one connection per identity.
 //!
 //! No verdict depends on the lease, so an audit continues without it if no supervisor answers.
 

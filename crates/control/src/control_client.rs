@@ -17,7 +17,7 @@ use wildgate_findings::FindingList;
 use wildgate_node::data_dir::KeyFile;
 use wildgate_node::{ConfirmedBlock, INSTANCE_HEADER, build_http_client, resolve_host};
 
-use crate::descriptor::{MachineDescriptor, NetworkDescriptor};
+use crate::descriptor::NetworkDescriptor;
 use crate::fault::{Fault, FaultChange, FaultId};
 use crate::history::CONFIRMATIONS_PATH;
 use crate::state::NetworkState;
@@ -30,13 +30,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a machine may leave a probe unanswered before the next machine is probed as well.
 const PROBE_DELAY: Duration = Duration::from_secs(1);
-/// Longer than a supervisor waits for a majority.
-const MAJORITY_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Makes a probe fail unless the machine and its coordinator reach machines with more than half of the validators.
+/// Longer than a machine of the majority needs to replace a lost controller.
+const MAJORITY_PROBE_TIMEOUT: Duration = Duration::from_secs(8);
+/// Makes a probe fail unless the machine reaches a controller that has a majority.
 const MAJORITY_QUERY: &str = "?majority=true";
-/// Keeps an end from counting as a change, which could make that side's faults replace those of the first.
-/// The machines of one side count the heals with one `request_id` once.
-const REPEATED_QUERY: &str = "?repeated=true&request_id=";
 /// Longer than a supervisor waits for its nodes to exit.
 const STOP_TIMEOUT: Duration = Duration::from_secs(25);
 
@@ -55,12 +52,20 @@ pub fn create_http_client() -> Result<reqwest::Client> {
 
 /// As `create_http_client`. With an `instance_id`, every other network refuses its requests.
 pub fn create_instance_client(instance_id: Option<&str>) -> Result<reqwest::Client> {
+    Ok(configure_client(instance_id)?.pool_max_idle_per_host(0).build()?)
+}
+
+/// As `create_instance_client`, but keeps one connection open.
+pub fn create_persistent_client(instance_id: &str) -> Result<reqwest::Client> {
+    Ok(configure_client(Some(instance_id))?.pool_max_idle_per_host(1).build()?)
+}
+
+fn configure_client(instance_id: Option<&str>) -> Result<reqwest::ClientBuilder> {
     let mut headers = reqwest::header::HeaderMap::new();
     if let Some(instance_id) = instance_id {
         headers.insert(INSTANCE_HEADER, instance_id.parse()?);
     }
-    let builder = build_http_client().default_headers(headers).pool_max_idle_per_host(0);
-    Ok(builder.connect_timeout(CONNECT_TIMEOUT).timeout(REQUEST_TIMEOUT).build()?)
+    Ok(build_http_client().default_headers(headers).connect_timeout(CONNECT_TIMEOUT).timeout(REQUEST_TIMEOUT))
 }
 
 /// The only failure that shows that no process listens. A machine without a route or a name may still run.
@@ -81,8 +86,8 @@ struct ResponseError {
     detail: String,
 }
 
-fn is_service_unavailable(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<ResponseError>().is_some_and(|error| error.status == StatusCode::SERVICE_UNAVAILABLE)
+fn has_status(error: &anyhow::Error, status: StatusCode) -> bool {
+    error.downcast_ref::<ResponseError>().is_some_and(|error| error.status == status)
 }
 
 #[derive(Clone)]
@@ -90,7 +95,6 @@ pub struct ControlClient {
     http: reqwest::Client,
     /// The control URL of this machine, then those of the others.
     urls: Vec<String>,
-    machines: Vec<MachineDescriptor>,
     token: String,
     instance_id: Option<String>,
 }
@@ -101,13 +105,7 @@ impl ControlClient {
             descriptor.machines.iter().map(|machine| machine.control_url.clone()).collect();
         urls.sort_by_key(|url| *url != descriptor.control_url);
         let (token, instance_id) = (descriptor.control_token.clone(), descriptor.instance_id.clone());
-        Ok(Self {
-            http: create_http_client()?,
-            urls,
-            machines: descriptor.machines.clone(),
-            token,
-            instance_id,
-        })
+        Ok(Self { http: create_http_client()?, urls, token, instance_id })
     }
 
     /// Reaches a network without its directory.
@@ -116,13 +114,7 @@ impl ControlClient {
         let url =
             url.with_context(|| format!("the control URL is {control_url:?}; expected http://HOST:PORT"))?;
         let urls = vec![url.origin().ascii_serialization()];
-        let client = Self {
-            http: create_http_client()?,
-            urls,
-            machines: Vec::new(),
-            token: token.to_owned(),
-            instance_id: None,
-        };
+        let client = Self { http: create_http_client()?, urls, token: token.to_owned(), instance_id: None };
         let descriptor = client.request_json(Method::GET, "/v1/descriptor", None).await?;
         Ok((Self::new(&descriptor)?, descriptor))
     }
@@ -208,69 +200,49 @@ impl ControlClient {
         Ok((response.bytes().await?.into(), next_offset))
     }
 
-    /// Returns once the fault is in force. In a partition of machines, it prefers the majority.
+    /// Returns once the fault is in force.
     pub async fn start_fault(&self, fault: &Fault) -> Result<FaultId> {
-        self.prefer_majority().await?.request_fault_start(fault).await?.get_id()
+        self.request_fault_start(fault).await?.get_id()
     }
 
     pub async fn end_fault(&self, id: FaultId) -> Result<()> {
-        self.end_faults(Some(id)).await
+        self.request_fault_end(Some(id)).await.map(drop)
     }
 
     /// Ends all faults, cancels scheduled ones, and returns once every process runs again.
     pub async fn heal_network(&self) -> Result<()> {
-        self.end_faults(None).await
+        self.request_fault_end(None).await.map(drop)
     }
 
-    async fn prefer_majority(&self) -> Result<Self> {
-        Ok(self.select_majority().await?.map_or_else(|| self.clone(), |(client, _)| client))
-    }
-
-    /// Also ends them on the other sides of a partition, if those answer this client.
-    async fn end_faults(&self, id: Option<FaultId>) -> Result<()> {
-        // A machine may have the first request's heal without having confirmed it.
-        let (path, request_id) = (format_fault_path(id), rand::random::<u32>());
-        let first_path = format!("{path}?request_id={request_id}");
-        let repeated_path = format!("{path}{REPEATED_QUERY}{request_id}");
-        match self
-            .prefer_majority()
-            .await?
-            .request_json::<FaultChange>(Method::DELETE, &first_path, None)
-            .await
-        {
-            Ok(change) => _ = self.repeat_end(&repeated_path, &change.unreachable_machines).await,
-            Err(error) => {
-                // A side without a majority answers 503 for an id that another side has issued.
-                let hosts: Vec<_> = self.machines.iter().map(|machine| machine.host.clone()).collect();
-                if !(is_service_unavailable(&error) && self.repeat_end(&repeated_path, &hosts).await) {
-                    return Err(error);
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns whether one of `hosts` has confirmed the end.
-    async fn repeat_end(&self, path: &str, hosts: &[String]) -> bool {
-        let end_on_machine = async |url: String| {
-            let probe = self.send_request(&url, Method::GET, "/v1/descriptor", None);
-            tokio::time::timeout(CONNECT_TIMEOUT, probe).await.ok()?.ok()??;
-            self.send_request(&url, Method::DELETE, path, None).await.ok()?
-        };
-        let machines = self.machines.iter().filter(|machine| hosts.contains(&machine.host));
-        let requests: Vec<_> = machines.map(|machine| end_on_machine(machine.control_url.clone())).collect();
-        join_all(requests).await.iter().any(Option::is_some)
-    }
-
-    /// As `start_fault`, but through any machine, and names the machines that have not confirmed it.
+    /// As `start_fault`, and names the machines that have not confirmed it.
     pub async fn request_fault_start(&self, fault: &Fault) -> Result<FaultChange> {
-        self.request_json(Method::POST, &format_fault_path(None), Some(json!(fault))).await
+        self.change_faults(Method::POST, None, Some(json!(fault))).await
     }
 
-    /// As `end_fault`, or without an `id` as `heal_network`, but through one machine, and names the machines that
-    /// have not confirmed it.
+    /// As `end_fault`, or without an `id` as `heal_network`, and names the machines that have not confirmed it.
     pub async fn request_fault_end(&self, id: Option<FaultId>) -> Result<FaultChange> {
-        self.request_json(Method::DELETE, &format_fault_path(id), None).await
+        self.change_faults(Method::DELETE, id, None).await
+    }
+
+    /// If the first machine has no majority, repeats the request on one that has. It takes effect once.
+    async fn change_faults(
+        &self,
+        method: Method,
+        id: Option<FaultId>,
+        body: Option<Value>,
+    ) -> Result<FaultChange> {
+        let path = format!("{}?request_id={}", format_fault_path(id), rand::random::<u32>());
+        let result = self.request_json(method.clone(), &path, body.clone()).await;
+        let is_failure = |status| result.as_ref().is_err_and(|error| has_status(error, status));
+        let is_unconfirmed = is_failure(StatusCode::GATEWAY_TIMEOUT);
+        if !is_unconfirmed && !is_failure(StatusCode::SERVICE_UNAVAILABLE) {
+            return result;
+        }
+        let Ok(Some((client, _))) = self.select_majority().await else { return result };
+        match client.request_json(method, &path, body).await {
+            Err(error) if is_unconfirmed && has_status(&error, StatusCode::SERVICE_UNAVAILABLE) => result,
+            repeated_result => repeated_result,
+        }
     }
 
     /// Closes the next on-demand round, which the operators then release.
@@ -371,7 +343,7 @@ impl ControlClient {
         if let [url] = urls {
             return Ok(Some(url));
         }
-        // This route answers during a launch too, and is not forwarded to the coordinator.
+        // This route answers during a launch too, and is not forwarded to the controller.
         let probe_machine = |url: &'a str| async move {
             anyhow::Ok(self.send_request(url, Method::GET, "/openapi.json", None).await?.map(|_| url))
         };

@@ -146,6 +146,7 @@ impl NetworkDescriptor {
                 .unwrap_or_else(|| derive_instance_id(self.network_id, 0, 0)),
             validators: self.validators.iter().map(get_addresses).collect(),
             operators: self.operators.iter().map(get_addresses).collect(),
+            control_url: self.control_url.clone(),
         }
     }
 

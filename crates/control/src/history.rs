@@ -23,8 +23,6 @@ pub const CONFIRMATIONS_PATH: &str = "/v1/machine/confirmations";
 
 /// A random number that distinguishes a machine from a replacement with a fresh copy of its directory.
 pub type Incarnation = u64;
-/// Stands for the first incarnation of a machine if others disagree about it. Every fresh copy is then a replacement.
-const CONFLICTING_INCARNATION: Incarnation = 0;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MachineHistory {
@@ -36,15 +34,9 @@ pub struct MachineHistory {
     pub incarnation: Incarnation,
     /// Whether an earlier incarnation of this machine may have run; `None` until that is known.
     pub is_replacement: Option<bool>,
-    /// Whether this is a replacement that has not yet learned what its predecessor had in `lasting` and
-    /// `first_incarnations`.
-    #[serde(default)]
-    pub lacks_lasting_state: bool,
-    /// The first incarnation of each other machine that this one has heard of.
+    /// The first incarnation of each machine, as a release up to 0.4.0 has recorded it. The first plan takes them over.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub first_incarnations: BTreeMap<usize, Incarnation>,
-    /// The replacements of each other machine, in the order of their first exchanges of the plan with this one.
-    #[serde(default)]
-    pub replacements: BTreeMap<usize, Vec<Incarnation>>,
     /// Written before a node's process starts.
     pub started_nodes: BTreeSet<Peer>,
     pub lasting: LastingState,
@@ -87,49 +79,6 @@ impl MachineHistory {
         }
     }
 
-    /// Whether `lasting` has all that this machine ever stored there. Only then does it count toward a majority.
-    pub fn is_witness(&self) -> bool {
-        self.is_replacement.is_some() && !self.lacks_lasting_state
-    }
-
-    pub fn get_first_incarnation(&self, own_machine: usize) -> Incarnation {
-        self.first_incarnations.get(&own_machine).copied().unwrap_or(self.incarnation)
-    }
-
-    /// `first_incarnations`, with an entry for `own_machine`.
-    pub fn list_first_incarnations(&self, own_machine: usize) -> BTreeMap<usize, Incarnation> {
-        let mut incarnations = self.first_incarnations.clone();
-        incarnations.insert(own_machine, self.get_first_incarnation(own_machine));
-        incarnations
-    }
-
-    /// Adds the `first_incarnations` of another machine, and returns whether that changed this one's.
-    pub fn merge_incarnations(&mut self, incarnations: &BTreeMap<usize, Incarnation>) -> bool {
-        let mut is_changed = false;
-        for (&machine, &incarnation) in incarnations {
-            let has_conflict =
-                self.first_incarnations.get(&machine).is_some_and(|known| *known != incarnation);
-            let merged = if has_conflict { CONFLICTING_INCARNATION } else { incarnation };
-            is_changed |= self.first_incarnations.insert(machine, merged) != Some(merged);
-        }
-        is_changed
-    }
-
-    /// Returns whether `incarnation` is a new replacement of `machine`.
-    pub fn record_replacement(&mut self, machine: usize, incarnation: Incarnation) -> bool {
-        let replacements = self.replacements.entry(machine).or_default();
-        let is_new = !replacements.contains(&incarnation);
-        replacements.extend(is_new.then_some(incarnation));
-        is_new
-    }
-
-    /// Whether the `replacements` of this machine that another has recorded prove that this incarnation was replaced.
-    pub fn has_successor(&self, replacements: &[Incarnation]) -> bool {
-        replacements.split_last().is_some_and(|(_, earlier)| {
-            self.is_replacement == Some(false) || earlier.contains(&self.incarnation)
-        })
-    }
-
     /// Whether a backup of the stopped network has no log of `node`, because it was wiped or has never run.
     pub fn was_node_empty(&self, node: Peer) -> bool {
         let has_run = (self.was_ready || self.has_committed) && !self.started_nodes.is_empty();
@@ -159,7 +108,9 @@ impl MachineHistory {
     }
 
     pub fn read_from(data_dir: &DataDir) -> Result<Self> {
-        let history = read_json_up_to_version(&data_dir.get_history_path(), HISTORY_FORMAT_VERSION)?;
+        let mut history: Self =
+            read_json_up_to_version(&data_dir.get_history_path(), HISTORY_FORMAT_VERSION)?;
+        history.lasting.import_reservations();
         Ok(Self { format_version: HISTORY_FORMAT_VERSION, ..history })
     }
 
@@ -183,29 +134,5 @@ impl MachineHistory {
 
     pub fn write_to(&self, data_dir: &DataDir) -> Result<()> {
         write_json_durably(&data_dir.get_history_path(), self)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn neither_of_two_conflicting_incarnations_counts_as_first() {
-        let mut history = MachineHistory::new();
-        let changes =
-            [7, 7, 8, 7, 8].map(|incarnation| history.merge_incarnations(&[(3, incarnation)].into()));
-        assert_eq!(changes, [true, false, true, false, false]);
-        assert_eq!(history.first_incarnations, [(3, CONFLICTING_INCARNATION)].into());
-    }
-
-    #[test]
-    fn machine_that_missed_a_replacement_proves_no_successor() {
-        let history = MachineHistory { incarnation: 7, is_replacement: Some(true), ..MachineHistory::new() };
-        let lists: [&[Incarnation]; 4] = [&[], &[5, 6], &[6, 7], &[7, 8]];
-        assert_eq!(
-            lists.map(|replacements| history.has_successor(replacements)),
-            [false, false, false, true]
-        );
     }
 }

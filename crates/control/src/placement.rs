@@ -68,7 +68,7 @@ impl Placement {
         usize::from(validator_count).saturating_sub(machine).div_ceil(self.count_validator_hosts())
     }
 
-    /// The machines from the least busy to the busiest, which is their order as coordinators.
+    /// The machines from the least busy to the busiest, which is their order as candidates for the controller.
     pub fn rank_machines(&self, scenario: &Scenario) -> Vec<usize> {
         // Gateways count first, because every write passes through one.
         let mut node_counts = vec![[0_usize; 3]; self.hosts.len()];
@@ -134,7 +134,7 @@ mod tests {
         #![proptest_config(ProptestConfig { cases: 64, rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
         #[test]
-        fn nodes_have_distinct_ports_and_the_coordinator_is_least_busy(
+        fn nodes_have_distinct_ports_and_the_controller_is_least_busy(
             validator_count in 4u16..200, host_count in 2usize..40, gateway_host_count in 0usize..2,
         ) {
             let hosts = (0..host_count + gateway_host_count).map(|index| index.to_string()).collect();
@@ -150,9 +150,9 @@ mod tests {
             for (machine, count) in validator_counts.iter().enumerate() {
                 prop_assert_eq!(placement.count_validators(machine, validator_count), *count);
             }
-            let coordinator = placement.rank_machines(&scenario)[0];
-            prop_assert_ne!(coordinator, placement.get_machine(Role::Gateway.to_identity(0)));
-            prop_assert_eq!(validator_counts[coordinator], usize::from(validator_count) / host_count);
+            let controller = placement.rank_machines(&scenario)[0];
+            prop_assert_ne!(controller, placement.get_machine(Role::Gateway.to_identity(0)));
+            prop_assert_eq!(validator_counts[controller], usize::from(validator_count) / host_count);
         }
     }
 }

@@ -156,13 +156,16 @@ impl Settings {
         const DESCRIPTORS_PER_NODE: usize = 4;
         /// The supervisor's HTTP connections for samples and test controls, or in both directions to a machine.
         const CONNECTIONS_PER_ENDPOINT: usize = 3;
+        /// The counter file.
+        const FILES_PER_GATEWAY: usize = 1;
         /// Includes the connections and files of the first gateway.
         const SPARE_DESCRIPTOR_COUNT: usize = 64;
         let is_local = |identity: &Peer| self.placement.get_machine(*identity) == self.machine;
         let further_gateway_count = self.scenario.list_identities(Role::Gateway).skip(1).count();
         let endpoint_count = further_gateway_count + self.placement.hosts.len() - 1;
         let supervisor_count = DESCRIPTORS_PER_NODE * self.scenario.list_processes().filter(is_local).count()
-            + CONNECTIONS_PER_ENDPOINT * endpoint_count;
+            + CONNECTIONS_PER_ENDPOINT * endpoint_count
+            + FILES_PER_GATEWAY * further_gateway_count;
         // A validator may have a connection in each direction to every other.
         let peer_count = 2 * usize::from(self.scenario.get_node_count(Role::Validator));
         supervisor_count.max(peer_count) + SPARE_DESCRIPTOR_COUNT

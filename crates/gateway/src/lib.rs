@@ -20,7 +20,6 @@ mod log_trace;
 mod maintenance;
 mod payloads;
 mod read_runtime;
-mod remote_nodes;
 mod repair_pacer;
 mod request_faults;
 mod shard_server;
@@ -41,7 +40,7 @@ use std::sync::Arc;
 use anyhow::Context as _;
 use axum::Router;
 use axum::extract::State;
-use axum::middleware::{Next, from_fn, from_fn_with_state};
+use axum::middleware::from_fn_with_state;
 use axum::response::IntoResponse;
 use axum::routing::post;
 use futures::FutureExt;
@@ -72,7 +71,6 @@ use crate::local_log::LocalLog;
 use crate::log_trace::CommitTracer;
 use crate::payloads::{PayloadStore, add_empty_payloads};
 use crate::read_runtime::start_read_runtime;
-use crate::remote_nodes::RemoteNodes;
 use crate::request_faults::{RequestFaults, add_read_faults};
 use crate::skipped_rounds::SkippedRounds;
 use crate::state::Gateway;
@@ -104,9 +102,8 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
     let http_runtimes = start_http_threads(core_count)?;
     http_runtimes.iter().for_each(|runtime| drop(runtime.spawn(wildgate_server::detect_suspensions())));
     let read_limits = start_read_runtime(core_count)?;
-    let remote_nodes = RemoteNodes::start_delivery(&config, &read_limits.runtime)?;
     let data_dir = config.data_dir.clone();
-    let request_faults = RequestFaults::new(&config, faults, recorder, ActivityLog::new(), remote_nodes)?;
+    let request_faults = RequestFaults::new(&config, faults, recorder, ActivityLog::new())?;
     let crash_height = trace_config.crash_height;
     let gateway = start_gateway(
         config,
@@ -308,6 +305,7 @@ async fn run_tasks(
 
     let write_gateway = gateway.clone();
     let answer_write = move |request: axum::extract::Request| {
+        wildgate_node::directive_barrier::wait_for_directive();
         if request.extensions().get::<WaitingRequest>().is_some() {
             return write_route::trace_waiting_write(write_gateway.clone(), request).boxed().left_future();
         }
@@ -337,20 +335,8 @@ fn build_router(gateway: Arc<Gateway>, read_limits: ReadLimits, access: &HttpAcc
         read_router = read_router.route_layer(from_fn_with_state(validator, intercept_read));
     }
     read_router = add_read_faults(read_router, gateway.request_faults.clone());
-    let remote_nodes = gateway.request_faults.remote_nodes.clone();
-    if !remote_nodes.is_empty() {
-        // This wait precedes the trace of the response, so that a client that disconnects during it has read nothing.
-        read_router = read_router.route_layer(from_fn(move |request, next: Next| {
-            let (remote_nodes, message_count) = (remote_nodes.clone(), remote_nodes.count_messages());
-            next.run(request).then(async move |response| {
-                remote_nodes.flush_messages(message_count).await;
-                response
-            })
-        }));
-    }
     read_router = trace_app_reads(read_router, gateway.request_faults.get_recorder().clone());
     if let Some(control_token) = &access.control_token {
-        read_router = read_router.merge(gateway.request_faults.build_router(control_token));
         read_router = read_router.merge(gateway.activity.clone().build_router(control_token));
     }
     // Writes bypass the router; the route puts POST in the `Allow` header of a 405.

@@ -54,8 +54,7 @@ pub(crate) async fn post_records(
 ) -> Result<Response, Problem> {
     let (parts, body) = request.into_parts();
     let received = receive_write(&gateway, &parts, body).await;
-    let (start_time, remote_nodes) = (Instant::now(), &gateway.request_faults.remote_nodes);
-    let message_count = remote_nodes.count_messages();
+    let start_time = Instant::now();
     let records = received.as_ref().map_or(&[][..], |received| &received.write.request.records);
     let key = parse_idempotency_key(&parts.headers).ok().flatten();
     let mut traced = gateway.write_tracer.start_write(&gateway.chain_index, &parts, key, records);
@@ -72,7 +71,6 @@ pub(crate) async fn post_records(
         Ok(Acceptance::Forged(receipt)) => Ok(Json(receipt).into_response()),
         Err(problem) => Err(problem),
     };
-    remote_nodes.flush_messages(message_count).await;
     traced.end_write(result.as_ref().err()).await;
     result
 }

@@ -91,7 +91,15 @@ mod tests {
         let faults = [1, 2].map(|id| {
             recorder.count_request(id, false);
             let (filter, action) = (Default::default(), RequestAction::SplitEvent);
-            RequestFault { id, seed: 0, is_from_scenario: false, filter, action, is_exhausted: false }
+            RequestFault {
+                id,
+                seed: 0,
+                is_from_scenario: false,
+                filter,
+                action,
+                is_exhausted: false,
+                shared_counters: None,
+            }
         });
         let end_time = Instant::now() + 10 * ENDED_FAULT_RETENTION;
         let list_names = |active_faults, now| {

@@ -93,6 +93,11 @@ impl DataDir {
         self.0.join("settings.pending.json")
     }
 
+    /// The two copies of a machine's part in the replication of the fault plan.
+    pub fn get_plan_paths(&self) -> [PathBuf; 2] {
+        ["plan-0.bin", "plan-1.bin"].map(|name| self.0.join(name))
+    }
+
     pub fn get_history_path(&self) -> PathBuf {
         self.0.join("history.json")
     }
@@ -189,6 +194,7 @@ impl DataDir {
         ];
         own_paths
             .into_iter()
+            .chain(self.get_plan_paths())
             .chain(roles.map(|role| self.get_role_dir(role)))
             .any(|own| path.starts_with(own))
             || self.is_marker_path(path)

@@ -5,6 +5,7 @@
 mod app_recorder;
 pub mod boot_id;
 pub mod data_dir;
+pub mod directive_barrier;
 pub mod heap;
 mod host_resolver;
 mod http_client;
@@ -17,6 +18,7 @@ pub mod progress;
 pub mod receipt_file;
 mod request_fault;
 pub mod role;
+pub mod shared_counters;
 pub mod trace_buffer;
 pub mod tracer;
 mod wall_clock;
@@ -92,8 +94,6 @@ pub struct NodeConfig {
     /// Makes a gateway believe this validator without verifying anything.
     pub trusted_validator: Option<ValidatorIndex>,
     pub gateway_count: u16,
-    /// The HTTP addresses of the gateways and operators on other machines. Only a gateway gets any.
-    pub remote_nodes: Vec<(Peer, String)>,
 }
 
 /// `host:port` addresses, by node index.
@@ -103,6 +103,8 @@ pub struct AddressBook {
     pub instance_id: String,
     pub validators: Vec<NodeAddresses>,
     pub operators: Vec<NodeAddresses>,
+    /// Of a machine's supervisor, with the scheme.
+    pub control_url: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -24,6 +24,8 @@ pub struct RequestFault {
     pub action: RequestAction,
     /// All gateways together have reached the count. Requests that are already selected stay affected.
     pub is_exhausted: bool,
+    /// Only for a gateway, if the fault targets several and does not count `per_key`.
+    pub shared_counters: Option<crate::shared_counters::SharedCounters>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@
 
 use std::fs::File;
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use memmap2::{MmapRaw, UncheckedAdvice};
 use parking_lot::Mutex;
@@ -33,6 +33,8 @@ pub struct TraceHeader {
     pub heartbeat_us: AtomicU64,
     /// Of a gateway: the trace has the positions of its writes up to this height.
     pub traced_height: AtomicU64,
+    /// Of a gateway, and set by its supervisor; see `directive_barrier`.
+    pub has_unread_directive: AtomicBool,
 }
 
 pub struct TraceBuffer {

@@ -1,11 +1,9 @@
 //! Carries the nodes' counts of the app's requests into the fault plan and the fault log.
 
-use std::sync::Arc;
-
 use wildgate_control::plan::AppCounters;
 use wildgate_node::format_request_counter;
 
-use crate::{State, Supervisor};
+use crate::State;
 
 impl State {
     fn sum_app_counters(&self) -> AppCounters {
@@ -28,23 +26,15 @@ impl State {
                 record.request_count.max(counters.get(&format_request_counter(record.id)).copied());
         }
     }
-}
 
-impl Supervisor {
-    /// A duty of the coordinator.
-    pub(crate) fn apply_app_counters(self: &Arc<Self>) {
-        let state = self.state.lock();
-        let mut counters = state.sum_app_counters();
+    /// The counters by which the controller ends faults.
+    pub(crate) fn collect_app_counters(&self) -> AppCounters {
+        let mut counters = self.sum_app_counters();
         // The log also has the requests that a gateway did not report before a crash.
-        for record in state.fault_log.iter().filter(|record| record.end_unix_ms.is_none()) {
+        for record in self.fault_log.iter().filter(|record| record.end_unix_ms.is_none()) {
             let count = counters.entry(format_request_counter(record.id)).or_default();
             *count = record.request_count.unwrap_or(0).max(*count);
         }
-        let is_affected = state.plan.is_affected_by(&counters, state.clock.get_time_ms());
-        drop(state);
-        if is_affected {
-            self.change_plan(|plan, now| plan.apply_app_counters(&counters, now.clock_ms));
-            self.spawn_replication();
-        }
+        counters
     }
 }

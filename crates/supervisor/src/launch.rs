@@ -36,7 +36,7 @@ use wildgate_node::working_directory::expand_working_directory;
 use wildgate_snapshot::restore_network;
 use wildgate_types::Peer;
 
-use crate::machines::MachineLinks;
+use crate::controller::{MachineLinks, Replica};
 use crate::node::NodeEnvironment;
 use crate::resume::{check_directory, record_launch, select_instance_id};
 use crate::sockets::{Listeners, bind_listeners, create_control_request, create_node_requests};
@@ -199,7 +199,7 @@ async fn prepare_supervisor(
         settings.scenario.get_node_count(Role::Validator),
     )?;
     check_directory(data_dir, &settings, &history)?;
-    let plan = FaultPlan::from_history(&settings.scenario, &history);
+    let plan = FaultPlan::create_empty(history.lasting.clone());
     let (network_id, tuning) = (data_dir.read_genesis()?.compute_network_id(), settings.compute_tuning());
     let mut addresses = NetworkAddresses {
         settings,
@@ -226,6 +226,7 @@ async fn prepare_supervisor(
     record_launch(data_dir, &addresses.settings, &mut history)?;
     let address_book = addresses.create_descriptor(&plan.lasting).build_address_book();
     let state = State {
+        replica: Replica::open_replica(data_dir, &addresses.settings, &history)?,
         plan,
         clock: NetworkClock::new(0),
         history,
@@ -235,7 +236,7 @@ async fn prepare_supervisor(
         is_history_stored: false,
         stored_descriptor: None,
     };
-    let http = create_instance_client(Some(&addresses.get_http_access().instance_id))?;
+    let instance_id = addresses.get_http_access().instance_id;
     let machine_trace = MachineTrace::new(request.scenario.findings.clone(), addresses.settings.is_spread());
     let supervisor = Arc::new(Supervisor {
         trace: TraceCollector::new(&addresses.settings, data_dir, lock),
@@ -250,11 +251,10 @@ async fn prepare_supervisor(
             status_changed: Notify::new(),
             progress_reported: Notify::new(),
         }),
-        http,
+        http: create_instance_client(Some(&instance_id))?,
+        instance_id,
         state: Mutex::new(state),
-        registration_responses: tokio::sync::Mutex::default(),
-        fault_start_lock: tokio::sync::Mutex::default(),
-        permit_requested: Notify::new(),
+        protocol_advanced: Notify::new(),
         sampler: OnceLock::new(),
         stop_requested: Notify::new(),
         phase: watch::Sender::new(LifecyclePhase::Launching),
@@ -312,7 +312,7 @@ impl Supervisor {
             biased;
             result = report_launch => result,
             result = self.follow_plan() => result,
-            result = self.exchange_with_machines() => result,
+            result = self.run_protocol() => result,
             result = self.collect_periodically() => result,
         }
     }
@@ -330,7 +330,9 @@ impl Supervisor {
         let fsync = tokio::task::spawn_blocking(move || check_and_fsync_files(&data_dir, is_generated));
         if is_spread {
             self.compare_confirmations().await?;
-            self.announce_start().await?;
+        }
+        self.join_network().await?;
+        if is_spread {
             self.apply_plan().await?;
         }
         if self.get_settings().placement.hosts.len() == 1 && !self.wait_while_progressing().await {

@@ -1,26 +1,26 @@
 //! The supervisor process: it starts, faults and stops the nodes of one machine.
 //!
 //! `launch` builds the `Supervisor` and ends it, `reconcile` applies the fault plan to the local `node`
-//! tasks, `machines` exchanges the plan with other machines, `registration` detects a replaced machine, and
-//! `control` serves the API. Everything runs on the main thread.
+//! tasks, `controller` changes the plan and replicates it on other machines, and `control`
+//! serves the API. Everything runs on the main thread.
 
 mod app_activity;
 mod attribution;
 mod audit_lease;
 mod control;
+mod controller;
 mod dashboard;
+mod fault_commands;
 mod findings;
 mod gateway_files;
-mod gateway_permit;
+mod gateway_ownership;
 mod launch;
 mod launch_progress;
 mod limits;
-mod machines;
 mod modification_times;
 mod node;
 mod openapi;
 mod reconcile;
-mod registration;
 mod restored_machine;
 mod resume;
 mod sockets;
@@ -35,8 +35,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
+use self::controller::{MachineLinks, Replica};
 pub use self::launch::run_supervisor;
-use self::machines::MachineLinks;
 use self::node::{NodeEnvironment, NodeHandle};
 
 use wildgate_control::addresses::NetworkAddresses;
@@ -54,15 +54,12 @@ struct Supervisor {
     environment: Arc<NodeEnvironment>,
     /// The path that the user gave, for `network.json` only. It may name another directory by now.
     launch_dir: DataDir,
+    instance_id: String,
     http: reqwest::Client,
     state: Mutex<State>,
-    /// By machine index, from all attempts so far. An attempt holds the lock.
-    registration_responses: tokio::sync::Mutex<BTreeMap<usize, registration::RegistrationResponse>>,
-    /// Held during a change that may start faults. Without one, this machine reserves nothing.
-    fault_start_lock: tokio::sync::Mutex<()>,
-    /// Notified when a local gateway needs a `GatewayPermit`.
-    permit_requested: Notify,
-    /// Starts when this machine first coordinates a ready network.
+    /// Notified when an election or a proposal may have advanced.
+    protocol_advanced: Notify,
+    /// Starts when this machine is first the controller of a ready network.
     sampler: OnceLock<wildgate_report::Sampler>,
     trace: trace::TraceCollector,
     stop_requested: Notify,
@@ -79,10 +76,12 @@ enum LifecyclePhase {
 }
 
 struct State {
+    /// The last committed plan that this machine has, without the faults that have expired since.
     plan: FaultPlan,
     clock: NetworkClock,
     history: MachineHistory,
     nodes: BTreeMap<Peer, LocalNode>,
+    replica: Replica,
     links: MachineLinks,
     /// The latest faults, with this machine's wall-clock times.
     fault_log: VecDeque<FaultRecord>,
@@ -100,10 +99,10 @@ struct LocalNode {
     /// `NodeEffects::can_lag` of the directive.
     can_lag: bool,
     /// Only for a gateway on one of several machines.
-    permit: Option<gateway_permit::GatewayPermit>,
+    ownership: Option<gateway_ownership::GatewayOwnership>,
 }
 
-/// Milliseconds since launch. Machines copy it from the coordinator, so their wall clocks may differ.
+/// Milliseconds since launch. Machines copy it from the controller, so their wall clocks may differ.
 struct NetworkClock {
     reference_ms: u64,
     reference_time: Instant,
@@ -122,5 +121,9 @@ impl NetworkClock {
 impl Supervisor {
     fn get_settings(&self) -> &Settings {
         &self.addresses.settings
+    }
+
+    fn is_controller(&self) -> bool {
+        self.state.lock().is_controller()
     }
 }

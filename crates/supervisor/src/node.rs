@@ -40,6 +40,8 @@ const TERMINATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// For a process that has not acknowledged its directive, and that another program may have stopped.
+const BLOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Lets the `rm` or `cp` that has damaged a node's files finish.
 const DAMAGE_RESTART_DELAY: Duration = Duration::from_secs(1);
 
@@ -65,14 +67,12 @@ pub(crate) struct Directive {
     pub is_launch_complete: bool,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct NodeStatus {
     /// The latest directive that is in force.
     pub revision: u64,
     /// The latest directive, if the process has not acknowledged it and another program has stopped the process.
     pub blocked_revision: Option<u64>,
-    /// Whether a signal has stopped the process. Set only by `list_local_statuses`.
-    pub is_stopped: bool,
     /// That of the latest directive whose crash has been taken up.
     pub crash_count: u64,
     pub pid: Option<u32>,
@@ -134,7 +134,9 @@ struct Process {
     reported_failure: Option<String>,
     /// Of the directory that the process was started in.
     directory_inode: u64,
-    _trace: ProcessTrace,
+    trace: ProcessTrace,
+    /// The gateway serves no request until it has acknowledged; see `wildgate_node::directive_barrier`.
+    has_barrier: bool,
 }
 
 struct NodeTask {
@@ -184,6 +186,7 @@ impl NodeTask {
         let mut directory_checks = tokio::time::interval(DIRECTORY_CHECK_INTERVAL);
         loop {
             let is_stopping = self.process.as_ref().is_some_and(|process| process.is_stopping);
+            let is_unacknowledged = self.process.as_ref().is_some_and(|process| !process.is_acknowledged);
             let result = tokio::select! {
                 changed = directives.changed() => {
                     let Ok(()) = changed else { return };
@@ -193,6 +196,7 @@ impl NodeTask {
                 event = receive_event(&mut self.process, &self.listeners) => self.handle_event(event).await,
                 _ = directory_checks.tick() => self.check_directory().await,
                 () = tokio::time::sleep(STOP_POLL_INTERVAL), if is_stopping => Ok(()),
+                () = tokio::time::sleep(BLOCK_POLL_INTERVAL), if is_unacknowledged => Ok(()),
             };
             if let Err(error) = result {
                 self.record_failure(&error).await;
@@ -200,7 +204,17 @@ impl NodeTask {
             if let Err(error) = self.converge_process().await {
                 self.record_failure(&error).await;
             }
+            self.update_barrier();
             self.publish_status();
+        }
+    }
+
+    fn update_barrier(&mut self) {
+        let (Peer::Producer(_), Some(process)) = (self.config.identity, &mut self.process) else { return };
+        let needs_barrier = !process.is_acknowledged
+            && (process.has_barrier || process.child.id().is_some_and(|pid| poll_stop(pid) == Ok(true)));
+        if std::mem::replace(&mut process.has_barrier, needs_barrier) != needs_barrier {
+            process.trace.set_directive_barrier(needs_barrier);
         }
     }
 
@@ -413,7 +427,8 @@ impl NodeTask {
             is_stopping: false,
             reported_failure: None,
             directory_inode,
-            _trace: trace,
+            trace,
+            has_barrier: false,
         })
     }
 
@@ -483,10 +498,13 @@ impl NodeTask {
             None => ProcessState::Starting,
         };
         let pid = self.process.as_ref().and_then(|process| process.child.id());
-        let is_in_force =
-            self.process.as_ref().is_none_or(|process| process.is_acknowledged && !process.is_stopping);
-        let is_blocked = self.process.as_ref().is_some_and(|process| !process.is_acknowledged)
-            && pid.is_some_and(|pid| poll_stop(pid) == Ok(true));
+        let is_in_force = self
+            .process
+            .as_ref()
+            .is_none_or(|process| process.has_barrier || (process.is_acknowledged && !process.is_stopping));
+        let is_blocked =
+            self.process.as_ref().is_some_and(|process| !process.is_acknowledged && !process.has_barrier)
+                && pid.is_some_and(|pid| poll_stop(pid) == Ok(true));
         let blocked_revision = is_blocked.then_some(self.directive.revision);
         let is_changed = self.status.send_if_modified(|status| {
             let previous = (status.revision, status.pid, status.process, status.blocked_revision);
@@ -503,7 +521,7 @@ impl NodeTask {
 }
 
 /// Whether all threads of the child `pid` have stopped. Fails if it has exited.
-pub(crate) fn poll_stop(pid: u32) -> rustix::io::Result<bool> {
+fn poll_stop(pid: u32) -> rustix::io::Result<bool> {
     let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
     let pid = Pid::from_raw(pid.cast_signed()).ok_or(rustix::io::Errno::CHILD)?;
     Ok(waitid(WaitId::Pid(pid), options)?.is_some())

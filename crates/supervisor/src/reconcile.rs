@@ -15,9 +15,10 @@ use wildgate_control::state::ProcessState;
 use wildgate_node::data_dir::{remove_file, write_json_durably};
 use wildgate_node::role::Role;
 use wildgate_node::{AddressBook, NodeConfig, get_unix_time_ms};
-use wildgate_types::{Height, Hostility, NodeKeys, Peer, ValidatorIndex};
+use wildgate_types::{Height, NodeKeys, Peer, ValidatorIndex};
 
-use crate::gateway_permit::GatewayPermit;
+use crate::controller::compute_silence_timeout;
+use crate::gateway_ownership::GatewayOwnership;
 use crate::modification_times::advance_modification_times;
 use crate::node::{Directive, NodeStatus, spawn_node};
 use crate::sockets::Listeners;
@@ -134,15 +135,6 @@ impl Supervisor {
         let scenario = &self.get_settings().scenario;
         let is_last_gateway =
             identity == Role::Gateway.to_identity(scenario.get_node_count(Role::Gateway) - 1);
-        let (placement, machine) = (&self.get_settings().placement, self.get_settings().machine);
-        let nodes = scenario.list_identities(Role::Gateway).chain(scenario.list_identities(Role::Operator));
-        let remote_nodes = nodes.filter(|node| {
-            matches!(identity, Peer::Producer(_))
-                && *node != identity
-                && placement.get_machine(*node) != machine
-        });
-        let format_address =
-            |node| placement.format_address(placement.get_machine(node), placement.get_ports(node).http);
         let config = NodeConfig {
             identity,
             keys,
@@ -155,16 +147,19 @@ impl Supervisor {
             is_launch_complete: false,
             http_access: self.addresses.get_http_access(),
             gateway_count: scenario.get_node_count(Role::Gateway),
-            remote_nodes: remote_nodes.map(|node| (node, format_address(node))).collect(),
             trusted_validator: scenario.trusted_validator.filter(|_| is_last_gateway).map(ValidatorIndex),
         };
         let handle = spawn_node(Arc::clone(&self.environment), config, listeners);
-        let needs_permit =
-            matches!(identity, Peer::Producer(_)) && self.get_settings().placement.hosts.len() > 1;
-        let permit = needs_permit.then(GatewayPermit::default);
+        let is_movable = matches!(identity, Peer::Producer(_)) && self.has_other_machines();
         self.state.lock().nodes.insert(
             identity,
-            LocalNode { handle, crash_ids: Vec::new(), loss_number: 0, can_lag: false, permit },
+            LocalNode {
+                handle,
+                crash_ids: Vec::new(),
+                loss_number: 0,
+                can_lag: false,
+                ownership: is_movable.then(GatewayOwnership::default),
+            },
         );
     }
 
@@ -190,8 +185,7 @@ impl Supervisor {
 
     fn compute_idle_time(&self) -> Duration {
         let state = self.state.lock();
-        let next_start_ms =
-            state.plan.get_next_start_ms().filter(|_| state.links.get_coordinator().is_none());
+        let next_start_ms = state.plan.get_next_start_ms().filter(|_| state.can_change_plan());
         let deadlines = next_start_ms.into_iter().chain(state.plan.get_next_end_ms());
         let now_ms = state.clock.get_time_ms();
         deadlines
@@ -199,32 +193,42 @@ impl Supervisor {
             .fold(IDLE_INTERVAL, Duration::min)
     }
 
-    /// The coordinator's duties: it declares the network ready and starts scheduled faults.
-    async fn advance_plan(self: &Arc<Self>) -> Result<()> {
+    /// The controller's duties: it declares the network ready, starts scheduled faults, and commits what the nodes have
+    /// reported. It does not wait for the commit, so that faults go on expiring without a majority.
+    async fn advance_plan(&self) -> Result<()> {
         let (is_ready, is_due) = {
             let state = self.state.lock();
-            if state.links.get_coordinator().is_some() {
+            if !state.can_change_plan() {
                 return Ok(());
             }
             let is_due =
                 state.plan.get_next_start_ms().is_some_and(|start_ms| start_ms <= state.clock.get_time_ms());
             (state.plan.ready_clock_ms.is_some(), is_due)
         };
-        self.apply_app_counters();
-        self.protect_recovery();
-        if !is_ready && !self.can_declare_ready() {
-            return Ok(());
-        }
         if is_due {
             tokio::join!(self.refresh_statuses(), self.flush_timeline());
         }
-        if is_due || !is_ready {
-            let start_due_faults = |plan: &mut FaultPlan, now: Moment| {
+        let may_start_faults = is_due || (!is_ready && self.can_declare_ready());
+        let mut leader = None;
+        if may_start_faults {
+            // The limits must see the latest losses.
+            self.send_directives()?;
+            leader = self.get_network_state().leader;
+        }
+        {
+            let state = &mut *self.state.lock();
+            let (mut plan, now) = self.prepare_change(state);
+            plan.apply_app_counters(&state.collect_app_counters(), now.clock_ms);
+            if may_start_faults {
                 plan.ready_clock_ms.get_or_insert(now.clock_ms);
-                plan.fire_due(&self.get_settings().scenario, now);
-            };
-            self.start_faults(start_due_faults).await?;
-            self.spawn_replication();
+                plan.fire_due(&self.get_settings().scenario, Moment { leader, ..now });
+            }
+            if state.can_change_plan() && state.is_changed_by(&plan) {
+                self.propose_plan(state, plan)?;
+            }
+            if state.plan.ready_clock_ms.is_none() {
+                return Ok(());
+            }
         }
         self.sampler.get_or_init(|| {
             tracing::info!("coordinating the network");
@@ -236,38 +240,9 @@ impl Supervisor {
         Ok(())
     }
 
-    pub(crate) fn get_moment(&self, state: &State, leader: Option<ValidatorIndex>) -> Moment {
-        let settings = self.get_settings();
-        Moment {
-            clock_ms: state.clock.get_time_ms(),
-            unix_ms: get_unix_time_ms(),
-            leader,
-            is_in_minority: false,
-            machine: settings.machine,
-            machine_count: settings.placement.hosts.len(),
-        }
-    }
-
-    /// For a change that starts no fault; see `start_faults`.
-    pub(crate) fn change_plan<T>(&self, change: impl FnOnce(&mut FaultPlan, Moment) -> T) -> T {
-        let mut state = self.state.lock();
-        let now = self.get_moment(&state, None);
-        state.plan.remove_expired(now.clock_ms);
-        let majority_clock_ms = state.links.majority_clock_ms;
-        state.plan.version.record_change(now.machine, majority_clock_ms);
-        self.environment.status_changed.notify_one();
-        let result = change(&mut state.plan, now);
-        // A changed fault may expire before the next `update_directives`.
-        state.update_fault_log();
-        result
-    }
-
     pub(crate) fn send_directives(&self) -> Result<()> {
         let state = &mut *self.state.lock();
         state.plan.remove_expired(state.clock.get_time_ms());
-        if self.fault_start_lock.try_lock().is_ok() {
-            state.plan.lasting.release_reservation(self.get_settings().machine);
-        }
         self.update_directives(state)?
     }
 
@@ -278,14 +253,15 @@ impl Supervisor {
         state.update_fault_log();
         state.update_request_counts();
         let (records, confirmed_height) = (state.list_active_faults(), state.get_confirmed_height());
-        let may_start = state.history.is_replacement.is_some()
+        let may_start = state.replica.has_plan()
+            && state.history.is_replacement.is_some()
             && !state.history.awaits_confirmations
             && *self.phase.borrow() < LifecyclePhase::Stopping;
         let mut history = state.build_history(&state.plan);
-        // No directive depends on this version, so faults can end on a full disk. `store_statuses` stores it.
-        history.lasting.majority_version = state.history.lasting.majority_version;
         history.was_ready |= state.plan.ready_clock_ms.is_some();
         let (plan, mut updates) = (&state.plan, Vec::new());
+        let (confirmation_time, timeout) =
+            (state.replica.get_confirmation_time(), compute_silence_timeout(settings));
         for (&identity, node) in &mut state.nodes {
             let (role, index) = Role::split_identity(identity);
             let mut effects = compute_effects(&records, identity, &settings.scenario);
@@ -294,18 +270,13 @@ impl Supervisor {
             next.should_run = may_start
                 && effects.crashes.is_empty()
                 && self.addresses.get_machine(identity, &plan.lasting) == settings.machine;
-            if let Some(permit) = &mut node.permit {
-                let adoption = plan.lasting.gateway_adoptions.get(&index).copied();
-                next.should_run = permit.update_permit(
-                    next.should_run,
+            if let Some(ownership) = &mut node.ownership {
+                ownership.restrict_directive(
+                    &mut next,
                     &node.handle.status.borrow(),
-                    adoption,
-                    plan.heal_count,
-                    history.is_replacement == Some(true),
+                    confirmation_time,
+                    timeout,
                 );
-                if permit.is_requested() {
-                    self.permit_requested.notify_one();
-                }
             }
             if next.should_run && history.started_nodes.insert(identity) {
                 // A snapshot may lack one operator's files, which only a later start copies from the others.
@@ -320,13 +291,12 @@ impl Supervisor {
                 let get_url = |gateway| self.addresses.get_node_url(gateway, &plan.lasting);
                 effects.faults.gateway_urls = settings.scenario.list_identities(role).map(get_url).collect();
             }
+            for fault in effects.faults.requests.iter_mut().filter(|_| role == Role::Gateway) {
+                fault.shared_counters = plan.get_shared_counters(fault.id).cloned();
+            }
             let mut losses = Vec::new();
             if role == Role::Validator {
-                if plan.is_provisional() && history.was_ready {
-                    effects.faults.hostility = Hostility::default();
-                } else {
-                    effects.faults.has_been_hostile = plan.lasting.past_behaviors.contains_key(&index);
-                }
+                effects.faults.has_been_hostile = plan.lasting.past_behaviors.contains_key(&index);
                 effects.faults.catch_up_height = node.compute_catch_up_height(
                     &effects,
                     plan.heal_count,
@@ -377,27 +347,23 @@ impl Supervisor {
 
     /// Returns once the plan is in force on this machine and `network.json` has the new pids.
     pub(crate) async fn apply_plan(&self) -> Result<()> {
-        self.apply_plan_until(|_, status, revision| status.has_applied(revision)).await
+        self.apply_plan_until(NodeStatus::has_applied).await
     }
 
-    /// As `apply_plan`, but waits for each node only until `is_done` holds for it, its status and its directive's revision.
-    pub(crate) async fn apply_plan_until(
-        &self,
-        is_done: impl Fn(Peer, &NodeStatus, u64) -> bool,
-    ) -> Result<()> {
+    /// As `apply_plan`, but waits for each node only until `is_done` holds for its status and its directive's revision.
+    pub(crate) async fn apply_plan_until(&self, is_done: fn(&NodeStatus, u64) -> bool) -> Result<()> {
         self.send_directives()?;
         self.environment.status_changed.notify_one();
         self.wait_for_directives(is_done).await?;
         self.send_directives()
     }
 
-    async fn wait_for_directives(&self, is_done: impl Fn(Peer, &NodeStatus, u64) -> bool) -> Result<()> {
-        let is_done = &is_done;
+    async fn wait_for_directives(&self, is_done: fn(&NodeStatus, u64) -> bool) -> Result<()> {
         let wait_for_node = |(&identity, node): (&Peer, &LocalNode)| {
             let (revision, mut status) =
                 (node.handle.directive.borrow().revision, node.handle.status.clone());
             async move {
-                let is_in_force = status.wait_for(|status| is_done(identity, status, revision));
+                let is_in_force = status.wait_for(|status| is_done(status, revision));
                 tokio::time::timeout(ACKNOWLEDGEMENT_TIMEOUT, is_in_force).await.is_err().then_some(identity)
             }
         };
@@ -437,7 +403,7 @@ impl Supervisor {
                 directive.is_graceful_stop = !is_temporary;
             });
         }
-        let mut result = self.wait_for_directives(|_, status, revision| status.has_applied(revision)).await;
+        let mut result = self.wait_for_directives(NodeStatus::has_applied).await;
         self.phase.send_replace(LifecyclePhase::Stopped);
         if !is_temporary && (has_descriptor || self.state.lock().history.was_ready) {
             let state = &mut *self.state.lock();

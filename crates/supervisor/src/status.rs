@@ -7,7 +7,7 @@ use wildgate_control::state::{NetworkState, NodeState, ProcessState};
 use wildgate_node::role::Role;
 use wildgate_types::Peer;
 
-use crate::node::{NodeStatus, poll_stop};
+use crate::node::NodeStatus;
 use crate::{State, Supervisor};
 
 /// After this time since launch, the network can become ready without the machines that are missing.
@@ -39,12 +39,7 @@ impl Supervisor {
     pub(crate) fn list_local_statuses(&self, state: &State) -> Vec<(Peer, NodeStatus)> {
         let identities =
             self.get_settings().scenario.list_processes().filter(|identity| self.is_local(state, *identity));
-        let describe_node = |identity| {
-            let status = self.get_node_status(state, identity);
-            let is_stopped = status.pid.is_some_and(|pid| poll_stop(pid) == Ok(true));
-            (identity, NodeStatus { is_stopped, ..status })
-        };
-        identities.map(describe_node).collect()
+        identities.map(|identity| (identity, self.get_node_status(state, identity))).collect()
     }
 
     fn get_node_status(&self, state: &State, identity: Peer) -> NodeStatus {

@@ -12,15 +12,10 @@ import { DEFAULT_TIMEOUT_MS } from "./retry.js";
 const PROBE_PATH = "/v1/descriptor";
 /** The second pass is for machines that accept connections but are overloaded. */
 const PROBE_TIMEOUTS_MS = [2000, 30_000] as const;
-/** Longer than a supervisor waits for a majority. */
-const MAJORITY_PROBE_TIMEOUT_MS = 5000;
-/** Makes a probe fail unless the machine and its coordinator reach machines with more than half of the validators. */
+/** Longer than a machine of the majority needs to replace a lost controller. */
+const MAJORITY_PROBE_TIMEOUT_MS = 8000;
+/** Makes a probe fail unless the machine reaches a controller that has a majority. */
 const MAJORITY_QUERY = "?majority=true";
-/**
- * Keeps an end from counting as a change, which could make that side's faults replace those of the first.
- * The machines of one side count the heals with one `request_id` once.
- */
-const REPEATED_QUERY = "?repeated=true&request_id=";
 /** Prints the first response with status 200 and exits with 0, or else prints each failure. */
 const PROBE_PROGRAM = `
   const { urls, options } = JSON.parse(require("node:fs").readFileSync(0, "utf8"));
@@ -138,39 +133,23 @@ export class ControlClient {
     return undefined;
   }
 
-  /** Prefers the majority, whose faults stay in force after a partition. */
+  /** Only a machine of the majority accepts a change. One that it could not confirm is repeated once. */
   async changeFaults<T>(method: RequestOptions["method"], path: string, body?: object): Promise<T> {
-    await this.selectMajority();
-    return this.requestJson(method, path, body);
-  }
-
-  /** Also ends them on the other sides of a partition, if those answer this client. */
-  async endFaults(path: string): Promise<void> {
-    // A machine may have the first request's heal without having confirmed it.
-    const requestId = String(randomInt(2 ** 32));
-    const firstPath = `${path}?request_id=${requestId}`;
-    const repeatedPath = path + REPEATED_QUERY + requestId;
-    try {
-      const change = await this.changeFaults<{ unreachable_machines?: string[] }>("DELETE", firstPath);
-      await this.#repeatEnd(repeatedPath, change.unreachable_machines ?? []);
-    } catch (error) {
-      // A side without a majority answers 503 for an id that another side has issued.
-      const isUnavailable = error instanceof ApiError && error.status === 503;
-      const hosts = this.#descriptor.machines.map(({ host }) => host);
-      if (!(isUnavailable && (await this.#repeatEnd(repeatedPath, hosts)))) throw error;
-    }
-  }
-
-  /** Returns whether one of `hosts` has confirmed the end. */
-  async #repeatEnd(repeatedPath: string, hosts: string[]): Promise<boolean> {
-    const machines = this.#descriptor.machines.filter(({ host }) => hosts.includes(host));
-    const results = await Promise.allSettled(
-      machines.map(async ({ control_url: url }) => {
-        await this.#sendRequest(url, PROBE_PATH, PROBE_TIMEOUTS_MS[0]);
-        await this.#sendRequest(url, repeatedPath, DEFAULT_TIMEOUT_MS, { method: "DELETE" });
-      }),
-    );
-    return results.some(({ status }) => status === "fulfilled");
+    if (this.#descriptor.machines.length === 1) return this.requestJson(method, path, body);
+    const query = `?request_id=${String(randomInt(2 ** 32))}`;
+    const sendChange = async () => {
+      await this.selectMajority();
+      return this.requestJson<T>(method, path + query, body);
+    };
+    const hasStatus = (error: unknown, status: number) =>
+      error instanceof ApiError && error.status === status;
+    return sendChange().catch((error: unknown) => {
+      if (!hasStatus(error, 504)) throw error;
+      return sendChange().catch((secondError: unknown) => {
+        // A status of 503 would claim that nothing has changed.
+        throw hasStatus(secondError, 503) ? error : secondError;
+      });
+    });
   }
 
   /** Returns the URL of a supervisor that answers. Unlike a probe, a request cannot be repeated elsewhere. */

@@ -155,7 +155,7 @@ export class Network {
   /** Does nothing if the fault has already ended. */
   async endFault(faultId: number): Promise<void> {
     try {
-      await this.#control.endFaults(`/v1/faults/${faultId}`);
+      await this.#control.changeFaults("DELETE", `/v1/faults/${faultId}`);
     } catch (error) {
       if (!(error instanceof ApiError && error.status === 404)) throw error;
     }
@@ -163,7 +163,7 @@ export class Network {
 
   /** Ends all faults and cancels the scheduled ones. */
   async healFaults(): Promise<void> {
-    await this.#control.endFaults("/v1/faults");
+    await this.#control.changeFaults("DELETE", "/v1/faults");
   }
 
   /** Keeps `fault` in force while `callback` runs. */

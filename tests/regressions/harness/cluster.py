@@ -80,6 +80,9 @@ class Cluster(Network):
     def wait_for_ready(self):
         self.machines[0].require_command("status", "--wait", "80s")
 
+    def find_controller(self):
+        return self.machines[int(self.call_control("/v1/machine/controller").require_body())]
+
     @contextlib.contextmanager
     def pause_supervisors(self):
         """The nodes continue."""

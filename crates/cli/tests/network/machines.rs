@@ -142,11 +142,6 @@ fn lost_machine_is_replaced_and_its_gateway_moves() {
     cluster.start_machine(0);
     assert!(!cluster.has_first_start(0));
     let replacement = &cluster.machines[0];
-    // The replacement is again a witness of every machine's first incarnation.
-    let history: serde_json::Value =
-        serde_json::from_slice(&std::fs::read(replacement.get_data_dir().join("history.json")).unwrap())
-            .unwrap();
-    assert_eq!(history["first_incarnations"].as_object().unwrap().len(), MACHINE_COUNT, "{history}");
     wait_until("the replacement has the plan", || replacement.get_state().faults.len() == 1);
     wait_until("the old gateway is stopped", || replacement.read_descriptor().gateways[0].pid.is_none());
     replacement.wait_until_settled();
@@ -202,11 +197,13 @@ fn machines_that_never_meet_cannot_exceed_the_hostile_limit_together() {
     cluster.start_machine(2);
     expect_success(make_hostile(0, "0"));
 
-    // Machine 3 has not heard of that fault, and only machine 2 is on both sides.
+    // Machine 3 has not heard of that fault.
     (0..3).for_each(|index| cluster.kill_machine(index));
     cluster.start_machine(3);
     expect_failure(make_hostile(3, "3"), "at most half of the validators");
     cluster.start_machine(2);
+    expect_failure(make_hostile(3, "3"), "at most half of the validators");
+    cluster.start_machine(1);
     expect_failure(make_hostile(3, "3"), "2 distinct validators hostile");
 }
 
@@ -269,12 +266,13 @@ fn gateway_restarts_only_with_a_majority() {
     cluster.kill_machine(2);
     cluster.kill_machine(3);
     // The machines that do not answer may have adopted the gateway.
-    expect_failure(machine.run_command(&["heal"]), "all faults have ended, but gateway 0 has not started");
+    expect_failure(machine.run_command(&["heal"]), "at most half of the validators");
     assert_eq!(machine.read_descriptor().gateways[0].pid, None);
     let key_path = cluster.get_original_dir(0).join("keys/gateway-0.json");
     let adoption = cluster.machines[1].run_command(&["adopt-gateway", key_path.to_str().unwrap()]);
     expect_failure(adoption, "at most half of the validators");
     cluster.start_machine(2);
+    machine.run_successfully(&["heal"]);
     wait_until("the gateway is ready", || machine.get_state().gateways[0].report.is_ready);
     assert_eq!(machine.submit_bet("first")["first_position"], 0);
 }
@@ -345,7 +343,7 @@ fn wipe_beside_a_missing_machine_runs_only_if_that_returns_with_its_disk() {
 }
 
 #[tokio::test]
-async fn the_rust_sdk_changes_faults_without_a_majority() {
+async fn the_rust_sdk_changes_faults_only_with_a_majority() {
     let cluster = Cluster::initialize("validators = 4");
     cluster.start_all();
     let fault = serde_json::from_value(json!({"type": "refuse_write"})).unwrap();
@@ -354,13 +352,15 @@ async fn the_rust_sdk_changes_faults_without_a_majority() {
     let fault_id = network.start_fault(&fault).await.unwrap();
 
     cluster.kill_machine(1);
-    network.end_fault(network.start_fault(&fault).await.unwrap()).await.unwrap();
-    network.end_fault(fault_id).await.unwrap();
-    let message = format!("{:#}", anyhow::Error::from(network.end_fault(fault_id + 1000).await.unwrap_err()));
-    assert!(message.contains("at most half of the validators"), "{message}");
-    assert!(network.get_control().get_state().await.unwrap().faults.is_empty());
+    let start_error = network.start_fault(&fault).await.unwrap_err();
+    for error in [start_error, network.end_fault(fault_id).await.unwrap_err()] {
+        let message = format!("{:#}", anyhow::Error::from(error));
+        assert!(message.contains("at most half of the validators"), "{message}");
+    }
 
     (0..2).for_each(|index| cluster.start_machine(index));
-    cluster.root.wait_until_settled();
+    let ids = Vec::from_iter(cluster.root.get_state().faults.iter().map(|record| record.id));
+    assert_eq!(ids, [fault_id]);
+    network.end_fault(fault_id).await.unwrap();
     assert!(cluster.machines.iter().all(|machine| machine.get_state().faults.is_empty()));
 }

@@ -56,8 +56,7 @@ impl FaultChange {
         }
         let hosts = self.unreachable_machines.join(", ");
         format!(
-            "{statement}, but these machines have not confirmed it: {hosts}. They follow once they answer, unless they \
-             hold over half of the validators and have changed the faults themselves."
+            "{statement}, but these machines have not confirmed it: {hosts}. They follow once they answer."
         )
     }
 }

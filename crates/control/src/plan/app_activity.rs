@@ -1,11 +1,12 @@
-//! Ends the faults whose end depends on the app's requests.
+//! Counts the app's requests that faults select, and ends the faults whose end depends on them.
 
 use std::collections::BTreeMap;
 
+use wildgate_node::shared_counters::{CounterProposal, SharedCounters};
 use wildgate_node::{BEACON_USE_COUNTER, format_request_counter};
 
 use super::{ActiveFault, FaultPlan};
-use crate::fault::{DurationOrigin, Effect};
+use crate::fault::{DurationOrigin, Effect, FaultId};
 use crate::input::TimeSpan;
 
 /// The `app.` counters of all nodes, summed.
@@ -34,9 +35,18 @@ impl ActiveFault {
 }
 
 impl FaultPlan {
-    /// Whether `apply_app_counters` would change the plan.
-    pub fn is_affected_by(&self, counters: &AppCounters, clock_ms: u64) -> bool {
-        self.active.iter().any(|active| active.find_earlier_end_ms(counters, clock_ms).is_some())
+    pub fn get_shared_counters(&self, id: FaultId) -> Option<&SharedCounters> {
+        self.active.iter().find(|active| active.record.id == id)?.shared_counters.as_ref()
+    }
+
+    /// Returns `false`, and changes nothing, unless `proposal` derives from the present counters of an active fault.
+    pub fn replace_shared_counters(&mut self, proposal: CounterProposal) -> bool {
+        let CounterProposal { fault_id, counters: SharedCounters { version, counts } } = proposal;
+        let active = self.active.iter_mut().find(|active| active.record.id == fault_id);
+        let present = active.and_then(|active| active.shared_counters.as_mut());
+        let Some(present) = present.filter(|present| present.version == version) else { return false };
+        *present = SharedCounters { version: version + 1, counts };
+        true
     }
 
     /// A fault that has reached its `count` ends once its last request is no longer affected.

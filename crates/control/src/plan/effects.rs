@@ -139,6 +139,7 @@ fn list_request_faults(records: &[FaultRecord], role: Role, index: u16, seed: u6
                 filter: filter.clone(),
                 action: *action,
                 is_exhausted: record.is_exhausted(),
+                shared_counters: None,
             }
         })
     };

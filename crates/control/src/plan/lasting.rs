@@ -5,8 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use wildgate_types::{Behavior, Peer};
 
-use super::PlanVersion;
-use crate::fault::{Fault, FaultId, FaultType};
+use crate::fault::{Fault, FaultType};
 use crate::input::{FieldError, check_field};
 use crate::role::Role;
 use crate::scenario::Scenario;
@@ -28,15 +27,10 @@ struct StateLosses {
     rollback_number: u64,
 }
 
-/// Faults with their targets.
-pub(super) type TargetedFaults = Vec<(Fault, Vec<u16>)>;
-
-/// The faults that one machine is about to start. Only that machine changes them.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// The faults, with their targets, that a machine of release 0.4.0 was about to start.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 struct Reservation {
-    /// The higher sequence wins.
-    sequence: u64,
-    faults: TargetedFaults,
+    faults: Vec<(Fault, Vec<u16>)>,
 }
 
 /// The part of a plan that outlasts a launch. It only grows, so any two versions can be merged.
@@ -48,18 +42,12 @@ pub struct LastingState {
     /// Validators that were hostile in the network that this one is a copy of. Counts choose them first.
     #[serde(default)]
     inherited_hostile: BTreeSet<u16>,
-    /// Validators that format version 1 of `history.json` has as about to become hostile.
+    /// Validators that a release up to 0.4.0 has stored as about to become hostile.
     #[serde(default)]
     reserved_hostile: BTreeSet<u16>,
-    /// By machine index.
-    #[serde(default)]
+    /// Only until `import_reservations`.
+    #[serde(default, skip_serializing)]
     reservations: BTreeMap<usize, Reservation>,
-    /// The highest version of the plan that a majority has held. A lower one is outdated, also after a restart.
-    #[serde(default)]
-    pub majority_version: PlanVersion,
-    /// On several machines, the highest id of a fault that started after a launch.
-    #[serde(default)]
-    pub(super) last_fault_id: FaultId,
     /// The wipes, rollbacks and other losses of each validator's state.
     #[serde(default)]
     state_losses: BTreeMap<u16, StateLosses>,
@@ -117,31 +105,12 @@ impl LastingState {
         self.state_losses.get(&index).is_none_or(|losses| losses.recovered_count >= loss_number)
     }
 
-    /// Returns the faults that `machine` had reserved.
-    pub(super) fn replace_reservation(&mut self, machine: usize, faults: TargetedFaults) -> TargetedFaults {
-        let previous = self.reservations.get(&machine).cloned().unwrap_or_default();
-        if previous.faults != faults {
-            self.reservations.insert(machine, Reservation { sequence: previous.sequence + 1, faults });
-        }
-        previous.faults
-    }
-
-    /// Call on `machine` while it is starting no fault.
-    pub fn release_reservation(&mut self, machine: usize) {
-        self.replace_reservation(machine, Vec::new());
-    }
-
-    pub(super) fn exclude_reservations(&self) -> Self {
-        Self { reservations: BTreeMap::new(), ..self.clone() }
-    }
-
-    /// The state once all reserved faults have started.
-    pub(super) fn include_reservations(&self) -> Self {
-        let mut state = self.exclude_reservations();
-        for (fault, targets) in self.reservations.values().flat_map(|reservation| &reservation.faults) {
-            state.record_fault(fault, targets);
-        }
-        state
+    /// A reserved `hostile` fault may have started on a machine that no longer answers.
+    pub(crate) fn import_reservations(&mut self) {
+        let faults =
+            std::mem::take(&mut self.reservations).into_values().flat_map(|reservation| reservation.faults);
+        let hostile_faults = faults.filter(|(fault, _)| fault.get_type() == FaultType::Hostile);
+        self.reserved_hostile.extend(hostile_faults.flat_map(|(_, targets)| targets));
     }
 
     /// Only the validator's own machine can tell. A recovery must be durable there before another machine learns of it.
@@ -233,22 +202,28 @@ impl LastingState {
             && !self.hostile_targets.values().flatten().any(|target| *target == index)
     }
 
-    pub(super) fn merge_from(&mut self, other: &Self) {
-        for (index, behaviors) in &other.past_behaviors {
-            self.past_behaviors.entry(*index).or_default().extend(behaviors);
-        }
+    /// As `merge_facts`, and also adds the choices for the schedule, which `forget_schedule` may have removed from one.
+    pub fn merge_from(&mut self, other: &Self) {
         for (index, targets) in &other.hostile_targets {
             self.hostile_targets.entry(*index).or_insert_with(|| targets.clone());
         }
-        self.reserved_hostile.extend(&other.reserved_hostile);
-        for (machine, other) in &other.reservations {
-            let reservation = self.reservations.entry(*machine).or_default();
-            if other.sequence > reservation.sequence {
-                reservation.clone_from(other);
-            }
+        self.inherited_hostile.extend(&other.inherited_hostile);
+        self.merge_facts(other);
+    }
+
+    /// Whether `merge_facts` would add nothing.
+    pub fn has_facts_of(&self, other: &Self) -> bool {
+        let mut merged = self.clone();
+        merged.merge_facts(other);
+        merged == *self
+    }
+
+    /// Adds the hostility, the losses, the recoveries and the adoptions of `other`.
+    pub fn merge_facts(&mut self, other: &Self) {
+        for (index, behaviors) in &other.past_behaviors {
+            self.past_behaviors.entry(*index).or_default().extend(behaviors);
         }
-        self.majority_version = self.majority_version.max(other.majority_version);
-        self.last_fault_id = self.last_fault_id.max(other.last_fault_id);
+        self.reserved_hostile.extend(&other.reserved_hostile);
         for (index, other) in &other.state_losses {
             let losses = self.state_losses.entry(*index).or_default();
             losses.loss_count = losses.loss_count.max(other.loss_count);

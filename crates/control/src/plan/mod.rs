@@ -1,34 +1,28 @@
 //! The faults in force and the schedule of those to come: a state machine without IO or a clock.
 //!
-//! The machines of one network replicate the plan. Times are milliseconds on the network clock, which
+//! The controller changes the plan, and the machines replicate it. Times are milliseconds on the network clock, which
 //! starts at launch; no wall clock decides when a fault starts or ends.
 
 mod app_activity;
 mod deferred_losses;
 pub mod effects;
-mod fault_ends;
 mod lasting;
 mod launch_faults;
-mod majority;
-mod reservation;
 mod validation;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use wildgate_node::shared_counters::SharedCounters;
 use wildgate_types::ValidatorIndex;
 
 pub use self::app_activity::AppCounters;
-use self::fault_ends::{FaultEnds, LaunchEnds};
 pub use self::lasting::{Adoption, LastingState};
 pub use self::launch_faults::READY_TIMEOUT;
-pub use self::majority::MajorityCount;
-pub use self::reservation::{FaultStart, StartStep};
 pub(crate) use self::validation::validate_scenario;
 use crate::fault::{
     Disk, DurationOrigin, Effect, Fault, FaultId, FaultRecord, FaultType, Selector, UnfiredFault,
 };
-use crate::history::MachineHistory;
 use crate::input::{FieldError, TimeSpan, check_field};
 use crate::scenario::Scenario;
 use crate::seeded::shuffle_items;
@@ -37,6 +31,10 @@ use crate::timeline::UpcomingFault;
 const MAX_ACTIVE_FAULT_COUNT: usize = 2_000;
 /// The time between the attempts to start a postponed fault.
 const POSTPONEMENT_MS: u64 = 500;
+/// Bounds the number of concurrent commands whose repeats are recognized.
+const MAX_COMMAND_COUNT: usize = 64;
+/// How long after its end a short fault is still applied once, by a machine that gets it only then.
+const LATE_START_MS: u64 = 1_000;
 
 /// One moment on the network clock and on the wall clock, with the leader at that moment.
 #[derive(Clone, Copy, Debug, Default)]
@@ -44,12 +42,6 @@ pub struct Moment {
     pub clock_ms: u64,
     pub unix_ms: u64,
     pub leader: Option<ValidatorIndex>,
-    /// The machines that answer hold at most half of the validators, so others may be starting faults too.
-    pub is_in_minority: bool,
-    /// The index of the machine that makes the change.
-    pub machine: usize,
-    /// 0 for the launch, which is the same on every machine.
-    pub machine_count: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,6 +51,8 @@ pub struct ActiveFault {
     /// For a wipe or rollback of validators, the number of that loss for each target.
     loss_numbers: Vec<u64>,
     schedule_index: Option<usize>,
+    /// See `RequestFault::shared_counters`.
+    shared_counters: Option<SharedCounters>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -92,53 +86,25 @@ struct ScheduledFault {
     awaited_validators: BTreeMap<u16, u64>,
 }
 
-/// Compared field by field. The higher version replaces the lower.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct PlanVersion {
-    /// Counts the launches that have reached a majority, because the clock restarts with each. It is 0 from the start
-    /// of a machine until it has a majority or the plan of one.
-    term: u64,
-    /// The last time before a change at which its machine had reached a majority. It stands still in a minority,
-    /// so no number of changes there outranks one change of the majority.
-    majority_clock_ms: u64,
-    change_count: u64,
-    /// The machine that made the last change.
-    machine: usize,
-}
-
-impl PlanVersion {
-    pub fn record_change(&mut self, machine: usize, majority_clock_ms: u64) {
-        let majority_clock_ms = majority_clock_ms.max(self.majority_clock_ms);
-        *self = Self { term: self.term, majority_clock_ms, change_count: self.change_count + 1, machine };
-    }
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FaultPlan {
-    pub version: PlanVersion,
+    /// Counts the launches from 1. The clock and the schedule start again with each.
+    pub launch_number: u64,
     pub ready_clock_ms: Option<u64>,
     pub active: Vec<ActiveFault>,
     /// The losses of expired faults stay due until recovery, because a fault can expire before its target's machine gets it.
     expired_losses: Vec<DiskLoss>,
     pub heal_count: u64,
-    /// The repeated heals that `heal_count` includes, newest first.
-    heal_request_ids: Vec<u32>,
+    /// The `request_id` of each recent start and heal, newest first, with the fault that it has started.
+    recent_commands: Vec<(u32, Option<FaultId>)>,
     pub lasting: LastingState,
     /// The scenario's `hostile` faults that a command has ended early.
     pub healed_hostility: Vec<FaultRecord>,
-    ends: FaultEnds,
-    /// In term 0, the ends of the outdated plans that this one has replaced. Their launch may still be running.
-    pending_ends: Option<LaunchEnds>,
     last_id: FaultId,
-    /// The highest id of a fault that started at launch.
-    last_launch_id: FaultId,
     /// The count of faults from the control API, which seeds their choices.
     request_count: u64,
     schedule: Vec<ScheduledFault>,
     is_resumed: bool,
-    /// The plan is from a fresh copy of a machine's directory, and no majority has held it. The release that first
-    /// launched the network may have chosen other hostile validators.
-    is_provisional: bool,
 }
 
 impl ScheduledFault {
@@ -161,7 +127,7 @@ impl ScheduledFault {
 /// Why a fault cannot start.
 enum Refusal {
     Final(FieldError),
-    /// It can start once validators have recovered, or machines answer again.
+    /// It can start once validators have recovered.
     Temporary(FieldError),
 }
 
@@ -170,22 +136,32 @@ fn to_milliseconds(span: TimeSpan) -> u64 {
 }
 
 impl FaultPlan {
-    /// Starts the faults that have no `at`. Every machine computes the same plan.
+    /// Starts the faults that have no `at`.
     pub fn new(scenario: &Scenario, lasting: LastingState) -> Self {
         Self::create_plan(scenario, lasting, false)
     }
 
-    /// The plan with which a machine starts. After its first launch, the wipes and rollbacks wait until the network
-    /// is ready: only then are the logs open and the losses on other machines known.
-    pub fn from_history(scenario: &Scenario, history: &MachineHistory) -> Self {
-        let is_resumed =
-            history.was_ready || history.has_committed || history.lasting != LastingState::default();
-        let plan = Self::create_plan(scenario, history.lasting.clone(), is_resumed);
-        Self { is_provisional: !history.is_witness(), ..plan }
+    /// The plan of a machine that has no committed one yet. It has no faults and no schedule.
+    pub fn create_empty(lasting: LastingState) -> Self {
+        Self { lasting, ..Self::default() }
     }
 
-    pub fn is_provisional(&self) -> bool {
-        self.is_provisional
+    /// The launch that follows `previous`, with the `reported` state of the machines. After a network's first launch, the
+    /// wipes and rollbacks wait until it is ready: only then are the logs open and the losses on all machines known.
+    pub fn create_launch(
+        scenario: &Scenario,
+        previous: Option<&Self>,
+        reported: &LastingState,
+        has_run: bool,
+    ) -> Self {
+        let mut lasting = previous.map_or(reported, |previous| &previous.lasting).clone();
+        lasting.merge_facts(reported);
+        let is_resumed = has_run || lasting != LastingState::default();
+        let plan = Self::create_plan(scenario, lasting, is_resumed);
+        let (launch_number, last_id) =
+            previous.map_or((0, 0), |previous| (previous.launch_number, previous.last_id));
+        // A command for a fault of an earlier launch must not end one that another command starts.
+        Self { launch_number: launch_number + 1, last_id: last_id.max(plan.last_id), ..plan }
     }
 
     fn create_plan(scenario: &Scenario, mut lasting: LastingState, is_resumed: bool) -> Self {
@@ -221,7 +197,7 @@ impl FaultPlan {
                 plan.fire_entry(scenario, index, None, Moment::default());
             }
         }
-        Self { last_launch_id: plan.last_id, ..plan }
+        plan
     }
 
     /// Fails if a fault that starts at launch was refused. A postponed one starts later.
@@ -230,43 +206,8 @@ impl FaultPlan {
         self.list_unfired().first().map_or(Ok(()), |unfired| Err(anyhow::anyhow!("cannot start {unfired}")))
     }
 
-    /// Takes over `other` if it is newer, and returns whether it was. The plan of a machine that has just started
-    /// is newer than one that a majority has replaced. A fault that a command has ended in either plan ends.
-    pub fn merge_from(&mut self, mut other: Self) -> bool {
-        let majority_version = self.lasting.majority_version.max(other.lasting.majority_version);
-        let rank_plan = |Self { version, is_provisional, .. }: &Self| {
-            (version.term == 0 || *version >= majority_version, !is_provisional, *version)
-        };
-        let is_newer = rank_plan(&other) > rank_plan(self);
-        if is_newer {
-            std::mem::swap(self, &mut other);
-        }
-        if other.is_provisional && !self.is_provisional {
-            other.lasting.past_behaviors.clear();
-            other.lasting.hostile_targets.clear();
-            // A fresh copy may have issued the ids of its predecessor again.
-            other.ends = FaultEnds::default();
-        }
-        self.lasting.merge_from(&other.lasting);
-        self.merge_ends(other);
-        is_newer
-    }
-
-    /// Call once a majority has answered the plan of `sent_version`, with this machine's index if it is the
-    /// `coordinator`. If none of them had the plan of a running network, this one starts the next term.
-    pub fn record_majority(&mut self, sent_version: PlanVersion, coordinator: Option<usize>) {
-        let majority_version = &mut self.lasting.majority_version;
-        if sent_version.term > 0 {
-            *majority_version = sent_version.max(*majority_version);
-        }
-        if let Some(machine) = coordinator.filter(|_| self.version.term == 0) {
-            self.version = PlanVersion { term: majority_version.term + 1, machine, ..self.version };
-            (self.is_provisional, self.pending_ends) = (false, None);
-        }
-    }
-
     /// The wipes and rollbacks due for validator `index`, each with its loss number. One from which the validator
-    /// has recovered no longer counts toward the limit, so it is left out even if a merged plan has it again.
+    /// has recovered no longer counts toward the limit, so it is left out.
     pub fn list_due_losses(&self, index: u16) -> impl Iterator<Item = (u64, Disk)> {
         let losses =
             self.active.iter().flat_map(ActiveFault::list_losses).chain(self.expired_losses.iter().copied());
@@ -310,8 +251,17 @@ impl FaultPlan {
     }
 
     pub fn remove_expired(&mut self, clock_ms: u64) {
-        let is_expired =
-            |active: &mut ActiveFault| active.end_clock_ms.is_some_and(|end_ms| end_ms <= clock_ms);
+        self.remove_expired_except_new(clock_ms, |_| false);
+    }
+
+    /// As `remove_expired`, but a fault for which `is_new` holds stays for another `LATE_START_MS`.
+    fn remove_expired_except_new(&mut self, clock_ms: u64, is_new: impl Fn(FaultId) -> bool) {
+        let is_expired = |active: &mut ActiveFault| {
+            let Some(elapsed_ms) = active.end_clock_ms.and_then(|end_ms| clock_ms.checked_sub(end_ms)) else {
+                return false;
+            };
+            elapsed_ms >= LATE_START_MS || !is_new(active.record.id)
+        };
         for expired in self.active.extract_if(.., is_expired) {
             self.expired_losses.extend(expired.list_losses());
         }
@@ -320,6 +270,28 @@ impl FaultPlan {
         self.expired_losses
             .sort_by_key(|loss| (loss.validator_index, loss.disk, std::cmp::Reverse(loss.number)));
         self.expired_losses.dedup_by_key(|loss| (loss.validator_index, loss.disk));
+    }
+
+    /// As `remove_expired`, for a plan that replaces `previous`. A new fault that has expired during its commit stays.
+    pub fn remove_expired_since(&mut self, previous: &Self, clock_ms: u64) {
+        let was_deferred =
+            |id| previous.list_records().any(|record| record.id == id && record.is_disk_change_deferred);
+        self.remove_expired_except_new(clock_ms, |id| id > previous.last_id || was_deferred(id));
+    }
+
+    /// Runs `command` unless this plan has had one with `request_id`. Returns the fault that the first one has started.
+    pub fn run_command_once<E>(
+        &mut self,
+        request_id: Option<u32>,
+        command: impl FnOnce(&mut Self) -> Result<Option<FaultId>, E>,
+    ) -> Result<Option<FaultId>, E> {
+        if let Some((_, fault_id)) = self.recent_commands.iter().find(|(id, _)| Some(*id) == request_id) {
+            return Ok(*fault_id);
+        }
+        let fault_id = command(self)?;
+        self.recent_commands.splice(..0, request_id.map(|id| (id, fault_id)));
+        self.recent_commands.truncate(MAX_COMMAND_COUNT);
+        Ok(fault_id)
     }
 
     /// Starts the scheduled faults that are due. Repeats that were missed are skipped.
@@ -361,7 +333,7 @@ impl FaultPlan {
         let targets =
             self.select_targets(scenario, &fault, &format!("request {}", self.request_count), now)?;
         if let Err(Refusal::Final(error) | Refusal::Temporary(error)) =
-            self.check_limits(scenario, &fault, &targets, now)
+            self.check_limits(scenario, &fault, &targets)
         {
             return Err(error);
         }
@@ -372,7 +344,7 @@ impl FaultPlan {
 
     /// Whether `id` is in the range of the ids so far.
     pub fn is_known_id(&self, id: FaultId) -> bool {
-        (1..=self.last_id.max(self.lasting.last_fault_id)).contains(&id)
+        (1..=self.last_id).contains(&id)
     }
 
     /// Returns `false` if `id` is unknown. Ending a fault twice is not an error.
@@ -381,8 +353,6 @@ impl FaultPlan {
             return false;
         }
         self.end_early(|active| active.record.id == id);
-        // The fault may be in force only on another side of a partition.
-        self.ends.record_id_end(id);
         true
     }
 
@@ -401,9 +371,7 @@ impl FaultPlan {
     }
 
     fn end_early(&mut self, is_selected: impl Fn(&ActiveFault) -> bool) {
-        let ended_faults: Vec<_> = self.active.extract_if(.., |active| is_selected(active)).collect();
-        self.ends.record_ends(ended_faults.iter(), self.version.term);
-        for ended in ended_faults {
+        for ended in self.active.extract_if(.., |active| is_selected(active)) {
             let is_known = self.healed_hostility.iter().any(|record| record.fault == ended.record.fault);
             if ended.record.is_from_scenario
                 && ended.record.fault.get_type() == FaultType::Hostile
@@ -423,7 +391,7 @@ impl FaultPlan {
         let checked_targets = self
             .check_suspension(index)
             .and(targets.map_err(Refusal::Final))
-            .and_then(|targets| self.check_limits(scenario, &fault, &targets, now).map(|()| targets));
+            .and_then(|targets| self.check_limits(scenario, &fault, &targets).map(|()| targets));
         let entry = &mut self.schedule[index];
         match checked_targets {
             Ok(targets) => {
@@ -507,13 +475,7 @@ impl FaultPlan {
         Ok(targets.into_iter().collect())
     }
 
-    fn check_limits(
-        &self,
-        scenario: &Scenario,
-        fault: &Fault,
-        targets: &[u16],
-        now: Moment,
-    ) -> Result<(), Refusal> {
+    fn check_limits(&self, scenario: &Scenario, fault: &Fault, targets: &[u16]) -> Result<(), Refusal> {
         if self.active.len() >= MAX_ACTIVE_FAULT_COUNT {
             let problem = format!("cannot start: {MAX_ACTIVE_FAULT_COUNT} faults are in force");
             return Err(Refusal::Final(FieldError { field: "type".into(), problem }));
@@ -521,25 +483,17 @@ impl FaultPlan {
         if !self.lasting.is_raised_by(fault, targets) {
             return Ok(());
         }
-        let lasting = self.lasting.include_reservations();
+        let lasting = &self.lasting;
         if fault.destroys_validator_state() {
             lasting.check_loss_limit(scenario, targets).map_err(Refusal::Temporary)?;
         } else {
-            self.lasting.check_hostile_limit(scenario, targets).map_err(Refusal::Final)?;
+            lasting.check_hostile_limit(scenario, targets).map_err(Refusal::Final)?;
         }
         if fault.get_type() == FaultType::Hostile || fault.is_rollback() {
-            self.lasting.check_byzantine_limit(scenario, targets, BTreeSet::new()).map_err(Refusal::Final)?;
+            lasting.check_byzantine_limit(scenario, targets, BTreeSet::new()).map_err(Refusal::Final)?;
             lasting
                 .check_byzantine_limit(scenario, targets, lasting.list_rolled_back())
                 .map_err(Refusal::Temporary)?;
-        }
-        if now.is_in_minority {
-            let problem = "cannot be checked against the fault limit: the machines that answer hold at most \
-                           half of the validators";
-            return Err(Refusal::Temporary(FieldError {
-                field: "validators".into(),
-                problem: problem.into(),
-            }));
         }
         Ok(())
     }
@@ -552,8 +506,12 @@ impl FaultPlan {
             DurationOrigin::Start => fault.duration.map(|duration| now.clock_ms + to_milliseconds(duration)),
             DurationOrigin::BeaconRequest => None,
         };
+        let is_shared =
+            targets.len() > 1 && matches!(&fault.effect, Effect::Request { filter, .. } if !filter.per_key);
+        let shared_counters = is_shared.then(SharedCounters::default);
+        self.last_id += 1;
         let record = FaultRecord {
-            id: self.allocate_id(now),
+            id: self.last_id,
             request_count: matches!(fault.effect, Effect::Request { .. }).then_some(0),
             selected_requests: Vec::new(),
             is_from_scenario: false,
@@ -564,20 +522,13 @@ impl FaultPlan {
             start_unix_ms: now.unix_ms,
             end_unix_ms: None,
         };
-        self.active.push_mut(ActiveFault { record, end_clock_ms, loss_numbers, schedule_index: None })
-    }
-
-    /// Each of several machines has its own residue of the ids, so that the sides of a partition share none.
-    fn allocate_id(&mut self, now: Moment) -> FaultId {
-        if now.machine_count > 1 {
-            let first_unused_id = self.last_id.max(self.lasting.last_fault_id) + 1;
-            self.last_id =
-                first_unused_id.next_multiple_of(now.machine_count as FaultId) + now.machine as FaultId;
-            self.lasting.last_fault_id = self.last_id;
-        } else {
-            self.last_id += 1;
-        }
-        self.last_id
+        self.active.push_mut(ActiveFault {
+            record,
+            end_clock_ms,
+            loss_numbers,
+            schedule_index: None,
+            shared_counters,
+        })
     }
 }
 

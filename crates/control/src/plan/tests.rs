@@ -1,5 +1,4 @@
-mod machines;
-mod reservations;
+mod deferred_losses;
 
 use proptest::prelude::*;
 use serde_json::{Value, json};
@@ -150,11 +149,28 @@ fn heal_cancels_scheduled_faults_and_reports_them_unfired() {
 }
 
 #[test]
-fn merge_takes_the_newer_plan_and_keeps_both_hostile_sets() {
-    let scenario = parse_scenario(json!({"validators": 7}));
-    let [older, newer] = [1, 2].map(|index| {
+fn repeated_command_returns_its_fault_and_changes_nothing() {
+    let scenario = parse_scenario(json!({"validators": 4}));
+    let mut plan = create_ready_plan(&scenario);
+    let start_stall =
+        |plan: &mut FaultPlan| request_fault(plan, &scenario, json!({"type": "beacon_stall"})).map(Some);
+    let heal = |plan: &mut FaultPlan| {
+        plan.heal_all();
+        Ok::<_, FieldError>(None)
+    };
+    assert_eq!(plan.run_command_once(Some(7), heal).unwrap(), None);
+    let ids =
+        [Some(8), Some(8), None, None, Some(8)].map(|id| plan.run_command_once(id, start_stall).unwrap());
+    assert_eq!(ids, [1, 1, 2, 3, 1].map(Some));
+    plan.run_command_once(Some(7), heal).unwrap();
+    assert_eq!((plan.active.len(), plan.heal_count), (3, 1));
+}
+
+#[test]
+fn new_launch_keeps_the_hostile_validators_of_all_machines_and_reuses_no_requested_id() {
+    let scenario = parse_scenario(json!({"validators": 10}));
+    let [previous, other] = [1, 2].map(|index| {
         let mut plan = create_ready_plan(&scenario);
-        (0..index).for_each(|_| plan.version.record_change(0, 0));
         request_fault(
             &mut plan,
             &scenario,
@@ -163,27 +179,31 @@ fn merge_takes_the_newer_plan_and_keeps_both_hostile_sets() {
         .unwrap();
         plan
     });
-    let (mut left, mut right) = (older.clone(), newer.clone());
-    assert!(left.merge_from(newer.clone()) && !right.merge_from(older));
-    assert_eq!(left, right);
-    assert_eq!((left.active, left.lasting.past_behaviors.len()), (newer.active, 2));
+    let mut stored = json!(other.lasting);
+    let reserved = json!({"type": "hostile", "validators": [3], "behaviors": ["censor"]});
+    stored["reservations"] = json!({"0": {"sequence": 1, "faults": [[reserved, [3]]]}});
+    let mut reported: LastingState = serde_json::from_value(stored).unwrap();
+    reported.import_reservations();
+    let mut plan = FaultPlan::create_launch(&scenario, Some(&previous), &reported, true);
+    assert_eq!((plan.lasting.list_hostile(), plan.active.len()), (BTreeSet::from([1, 2, 3]), 0));
+    assert_eq!(request_fault(&mut plan, &scenario, json!({"type": "beacon_stall"})).unwrap(), 2);
 }
 
 #[test]
-fn one_change_of_the_majority_outranks_the_retries_of_a_minority() {
-    let wipe = json!({"type": "crash", "disk": "wipe", "validators": [1], "at": "1s"});
-    let scenario = parse_scenario(json!({"validators": 7, "faults": [wipe]}));
-    let mut minority = create_ready_plan(&scenario);
-    minority.version.record_change(2, 500);
-    let mut majority = minority.clone();
-    for clock_ms in (1_000..60_000).step_by(POSTPONEMENT_MS as usize) {
-        minority.fire_due(&scenario, Moment { clock_ms, is_in_minority: true, ..Moment::default() });
-        minority.version.record_change(2, 900);
-    }
-    request_fault(&mut majority, &scenario, json!({"type": "pause", "validators": [0]})).unwrap();
-    majority.version.record_change(0, 6_000);
-    assert!(!majority.merge_from(minority.clone()) && minority.merge_from(majority));
-    assert_eq!(minority.list_records().next().unwrap().fault.get_type(), FaultType::Pause);
+fn fault_that_expires_during_its_commit_is_applied_once() {
+    let scenario = parse_scenario(json!({"validators": 4}));
+    let previous = create_ready_plan(&scenario);
+    let mut committed = previous.clone();
+    request_fault(&mut committed, &scenario, json!({"type": "gateway_crash", "duration": "1ms"})).unwrap();
+    let count_faults = |known: &FaultPlan, clock_ms| {
+        let mut plan = committed.clone();
+        plan.remove_expired_since(known, clock_ms);
+        plan.active.len()
+    };
+    assert_eq!(
+        [count_faults(&previous, 20), count_faults(&committed, 20), count_faults(&previous, 5_000)],
+        [1, 0, 0]
+    );
 }
 
 #[test]
@@ -253,10 +273,7 @@ fn overlapping_link_faults_combine() {
 }
 
 fn resume_plan(scenario: &Scenario, lasting: LastingState) -> FaultPlan {
-    FaultPlan::from_history(
-        scenario,
-        &MachineHistory { was_ready: true, is_replacement: Some(false), lasting, ..MachineHistory::new() },
-    )
+    FaultPlan::create_launch(scenario, None, &lasting, true)
 }
 
 #[test]

@@ -8,7 +8,7 @@ use crate::input::{FieldError, check_field};
 use crate::role::Role;
 
 impl Fault {
-    pub(crate) fn destroys_validator_state(&self) -> bool {
+    pub fn destroys_validator_state(&self) -> bool {
         matches!(self.effect, Effect::Crash { disk: Disk::Wipe | Disk::Rollback })
     }
 

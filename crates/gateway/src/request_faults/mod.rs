@@ -7,6 +7,7 @@ mod reads;
 mod refusals;
 mod retry_loops;
 mod selection;
+mod shared_counters;
 mod streams;
 mod summary;
 mod writes;
@@ -17,13 +18,10 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::Context as _;
-use axum::routing::post;
-use axum::{Json, Router};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, broadcast, watch};
 use wildgate_node::node_process::counter_file::CounterFile;
 use wildgate_node::{AppRecorder, FaultId, NodeConfig, NodeFaults, RequestAction};
-use wildgate_server::require_control_token;
 
 use self::expiry::DrawEvent;
 use self::late_saves::WriteEvent;
@@ -31,13 +29,12 @@ use self::operators::OperatorClient;
 pub(crate) use self::reads::add_read_faults;
 use self::refusals::RefusalWindow;
 use self::retry_loops::RetryLoops;
-pub(crate) use self::selection::RemoteSelection;
 use self::selection::RequestSelector;
+use self::shared_counters::ControllerClient;
 use self::writes::Hold;
 pub(crate) use self::writes::{AttemptFaults, LossWindow};
 use crate::activity::ActivityLog;
 use crate::identity::ShortHash;
-use crate::remote_nodes::{RemoteNodes, SELECTIONS_PATH};
 
 /// The bodies of the writes that wait for a fault's release. Further ones get 429.
 const MAX_HELD_BYTES: usize = 128 << 20;
@@ -46,7 +43,6 @@ const MAX_EVENT_COUNT: usize = 1_024;
 pub(crate) struct RequestFaults {
     /// Where the selected requests are reported.
     pub activity: Arc<ActivityLog>,
-    pub remote_nodes: Arc<RemoteNodes>,
     pub faults: watch::Receiver<NodeFaults>,
     selector: Arc<RequestSelector>,
     operators: OperatorClient,
@@ -70,20 +66,17 @@ impl RequestFaults {
         faults: watch::Receiver<NodeFaults>,
         recorder: AppRecorder,
         activity: Arc<ActivityLog>,
-        remote_nodes: Arc<RemoteNodes>,
     ) -> anyhow::Result<Arc<Self>> {
         let counters =
             CounterFile(recorder.counter_file.clone().context("the supervisor passed no counter file")?);
         Ok(Arc::new(Self {
             selector: Arc::new(RequestSelector::new(
-                config.identity,
                 faults.clone(),
                 recorder,
                 counters,
                 activity.clone(),
-                remote_nodes.clone(),
+                ControllerClient::new(config),
             )),
-            remote_nodes,
             activity,
             faults,
             operators: OperatorClient::new(config)?,
@@ -96,14 +89,6 @@ impl RequestFaults {
             draw_events: broadcast::Sender::new(MAX_EVENT_COUNT),
             write_events: broadcast::Sender::new(MAX_EVENT_COUNT),
         }))
-    }
-
-    pub fn build_router(&self, control_token: &str) -> Router {
-        let selector = self.selector.clone();
-        let add_selections = async move |Json(selections): Json<Vec<RemoteSelection>>| {
-            selector.add_remote_selections(&selections)
-        };
-        require_control_token(Router::new().route(SELECTIONS_PATH, post(add_selections)), control_token)
     }
 
     pub fn get_recorder(&self) -> &AppRecorder {

@@ -56,6 +56,7 @@ fn find_route(path: &str) -> Option<&'static str> {
 
 async fn answer_read(State(reads): State<Arc<ReadFaults>>, mut request: Request, next: Next) -> Response {
     let is_app_read = request.method() == Method::GET && is_app_request(request.headers());
+    wildgate_node::directive_barrier::wait_for_directive();
     let has_faults = reads.faults.has_action(RequestAction::is_about_reads);
     // A stream may meet a fault that starts later.
     let route = find_route(request.uri().path())

@@ -1,42 +1,30 @@
 //! Decides which requests a fault selects, and reports them.
 
-use std::collections::BTreeSet;
-use std::hash::{BuildHasher, RandomState};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use wildgate_api::Receipt;
 use wildgate_api::activity::{MAX_SELECTED_REQUEST_COUNT, SelectedRequest, SelectionEvent};
 use wildgate_node::node_process::counter_file::{CounterFile, Counters};
+use wildgate_node::shared_counters::SharedCounters;
 use wildgate_node::tracer::record_event;
 use wildgate_node::{
     AppRecorder, FaultId, NodeFaults, RequestAction, RequestFault, RequestLimit, get_unix_time_ms,
 };
 use wildgate_trace::{Event, GapCause};
-use wildgate_types::{Peer, Round, hash_parts};
+use wildgate_types::{Round, hash_parts};
 
+use super::shared_counters::ControllerClient;
 use super::summary::{Labels, RequestSummary, hash_text};
 use crate::activity::ActivityLog;
-use crate::remote_nodes::RemoteNodes;
 
 /// Limits the selections that are reported with their details, beyond each fault's first ones.
 const MAX_REPORTS_PER_SECOND: usize = 2_000;
 /// The keys of one request that a `per_key` fault counts. Many more would evict each other's counters, and every
 /// retry would be refused again.
 const MAX_COUNTED_RECORD_COUNT: usize = 10_000;
-
-/// The counters of one selection that other machines learn of. It keeps a list of selections within the limit on a body.
-const MAX_SHARED_COUNTER_COUNT: usize = 256;
-
-/// A selection on another machine.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct RemoteSelection {
-    /// Of a counter that keeps the gateways of one machine, and repeated messages, from counting it twice.
-    id: u64,
-    counter_ids: Vec<u64>,
-}
 
 #[derive(Default)]
 struct SelectorState {
@@ -50,9 +38,7 @@ pub(super) struct RequestSelector {
     pub recorder: AppRecorder,
     activity: Arc<ActivityLog>,
     counters: Mutex<CounterFile>,
-    remote_nodes: Arc<RemoteNodes>,
-    /// Separates the counters that each gateway has by itself.
-    gateway_hash: u64,
+    controller: Mutex<ControllerClient>,
     state: Mutex<SelectorState>,
 }
 
@@ -78,8 +64,7 @@ pub(super) struct Selection {
     /// The counters that this selection has raised.
     counter_ids: BTreeSet<u64>,
     ends_by_count: bool,
-    /// Whether all gateways share those counters.
-    is_shared: bool,
+    shared_counters: Option<SharedCounters>,
     is_confirmed: bool,
     record_index: usize,
     request: SelectedRequest,
@@ -88,51 +73,45 @@ pub(super) struct Selection {
 
 impl RequestSelector {
     pub fn new(
-        gateway: Peer,
         faults: watch::Receiver<NodeFaults>,
         recorder: AppRecorder,
         counters: CounterFile,
         activity: Arc<ActivityLog>,
-        remote_nodes: Arc<RemoteNodes>,
+        controller: ControllerClient,
     ) -> Self {
-        let gateway_hash = hash_text(0, Some(&gateway.to_string()));
         Self {
             faults,
             recorder,
             activity,
             counters: counters.into(),
-            remote_nodes,
-            gateway_hash,
+            controller: controller.into(),
             state: Mutex::default(),
         }
     }
 
-    /// `None` if the changes cannot be stored. The request then counts as unchecked.
-    fn change_counters<T>(&self, change: impl FnOnce(&mut Counters) -> T) -> Option<T> {
-        let result = self.counters.lock().change_counters(change);
-        result
-            .inspect_err(|error| {
-                tracing::warn!(%error, "cannot store the counters of the request faults");
-                record_event(Event::GapStart { cause: GapCause::LostEntries, age_us: 0 });
-                record_event(Event::GapEnd { cause: GapCause::LostEntries });
-            })
-            .ok()
-    }
-
-    pub fn add_remote_selections(&self, selections: &[RemoteSelection]) {
-        self.change_counters(|counters| {
-            for selection in selections {
-                if counters.add_count(selection.id, 1) == 1 {
-                    selection.counter_ids.iter().for_each(|id| _ = counters.add_count(*id, 1));
-                }
+    /// `None` if the changes cannot be stored, which the trace shows as a gap. With `shared` counters, `change` may run several times.
+    fn change_counters<T>(
+        &self,
+        fault_id: FaultId,
+        shared: Option<&SharedCounters>,
+        mut change: impl FnMut(&mut Counters) -> T,
+    ) -> Option<T> {
+        let mut change_file = |shared_counts: Option<&mut BTreeMap<u64, u64>>| {
+            let result = self.counters.lock().change_counters(shared_counts, &mut change);
+            result
+                .inspect_err(|error| {
+                    tracing::warn!(%error, "cannot store the counters of fault {fault_id}");
+                    record_event(Event::GapStart { cause: GapCause::LostEntries, age_us: 0 });
+                    record_event(Event::GapEnd { cause: GapCause::LostEntries });
+                })
+                .ok()
+        };
+        match shared {
+            Some(known) => {
+                self.controller.lock().change_counters(fault_id, known, |counts| change_file(Some(counts)))
             }
-        });
-    }
-
-    fn share_selection(&self, counter_ids: &BTreeSet<u64>) {
-        let counter_ids = counter_ids.iter().copied().take(MAX_SHARED_COUNTER_COUNT).collect();
-        let selection = RemoteSelection { id: RandomState::new().hash_one(0), counter_ids };
-        self.remote_nodes.send_message(&selection);
+            None => change_file(None),
+        }
     }
 
     /// The injected faults, and then the scenario's, which apply only if none of the former selects `request`.
@@ -154,21 +133,20 @@ impl RequestSelector {
             .peekable();
         matches.peek().filter(|_| !fault.is_exhausted)?;
         let fault_hash = hash_text(fault.id, None);
-        let own_hash = fault_hash ^ self.gateway_hash;
-        let limit_hash = if fault.filter.per_key { own_hash } else { fault_hash };
         let mut counter_ids = BTreeSet::new();
         let take_turns = |counters: &mut Counters| {
+            counter_ids.clear();
             let max_count = if fault.filter.per_key { MAX_COUNTED_RECORD_COUNT } else { usize::MAX };
-            let mut matches: Vec<_> = matches.take(max_count).collect();
+            let mut matches: Vec<_> = matches.clone().take(max_count).collect();
             if fault.filter.skip > 0 {
-                let get_id = |labels| hash_skip_scope(fault, request, labels) ^ limit_hash;
+                let get_id = |labels| hash_skip_scope(fault, request, labels) ^ fault_hash;
                 let mut skipped_ids = BTreeSet::from_iter(matches.iter().map(|(_, labels)| get_id(labels)));
                 skipped_ids.retain(|id| counters.get_count(*id) < fault.filter.skip);
                 skipped_ids.iter().for_each(|id| _ = counters.add_count(*id, 1));
                 matches.retain(|(_, labels)| !skipped_ids.contains(&get_id(labels)));
             }
             let has_turn = |(_, labels): &(usize, &Labels)| {
-                let limits = list_limits(fault, request, labels).map(|(id, limit)| (id ^ limit_hash, limit));
+                let limits = list_limits(fault, request, labels).map(|(id, limit)| (id ^ fault_hash, limit));
                 let has_turn = limits.clone().all(|(id, limit)| counters.get_count(id) < limit);
                 counter_ids.extend(limits.filter(|_| has_turn).map(|(id, _)| id));
                 has_turn
@@ -177,7 +155,7 @@ impl RequestSelector {
             let subject = request.hash_subject(matches.first()?.1);
             let seed = fault.seed ^ subject;
             if let Some(RequestLimit::Probability(probability)) = fault.filter.limit {
-                let request_index = counters.add_count(hash_text(subject, Some("index")) ^ own_hash, 1);
+                let request_index = counters.add_own_count(hash_text(subject, Some("index")) ^ fault_hash, 1);
                 if derive_fraction(seed, request_index) >= probability {
                     return None;
                 }
@@ -185,7 +163,8 @@ impl RequestSelector {
             counter_ids.iter().for_each(|id| _ = counters.add_count(*id, 1));
             Some((matches, seed))
         };
-        let (matches, seed) = self.change_counters(take_turns)??;
+        let (matches, seed) =
+            self.change_counters(fault.id, fault.shared_counters.as_ref(), take_turns)??;
         let (record_index, first) = matches[0];
         Some(Selection {
             fault_id: fault.id,
@@ -196,7 +175,7 @@ impl RequestSelector {
             selector: self.clone(),
             counter_ids,
             ends_by_count: fault.filter.get_max_count().is_some(),
-            is_shared: !fault.filter.per_key,
+            shared_counters: fault.shared_counters.clone(),
             is_confirmed: false,
             record_index,
             request: SelectedRequest {
@@ -277,9 +256,6 @@ pub(super) fn derive_fraction(seed: u64, index: u64) -> f64 {
 impl Selection {
     pub fn confirm_request(&mut self) -> FaultId {
         self.is_confirmed = true;
-        if self.is_shared && !self.counter_ids.is_empty() {
-            self.selector.share_selection(&self.counter_ids);
-        }
         let request_count = self.selector.recorder.count_request(self.fault_id, self.ends_by_count);
         self.report_id = self.selector.allocate_report_id(request_count);
         self.report_request();
@@ -308,7 +284,7 @@ impl Selection {
 impl Drop for Selection {
     fn drop(&mut self) {
         if !self.is_confirmed {
-            self.selector.change_counters(|counters| {
+            self.selector.change_counters(self.fault_id, self.shared_counters.as_ref(), |counters| {
                 self.counter_ids.iter().for_each(|id| _ = counters.add_count(*id, -1))
             });
         }

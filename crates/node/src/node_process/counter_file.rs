@@ -1,4 +1,4 @@
-//! The counters of the request faults: a hash table in a file that a machine's gateways share, and that outlives them.
+//! The counters of the request faults: a hash table in a file that outlives a gateway's processes.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -6,8 +6,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use rustix::fs::{FlockOperation, MemfdFlags, fcntl_lock, memfd_create};
-use rustix::io::retry_on_intr;
+use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Resource, getrlimit};
 
 const BUCKET_COUNT: u64 = 1 << 16;
@@ -35,8 +34,9 @@ pub fn create_counter_file() -> io::Result<File> {
 
 pub struct CounterFile(pub Arc<File>);
 
-/// Exclusive access to the counters.
 pub struct Counters<'a> {
+    /// The counts of a fault that several gateways share. The file then has only those of `add_own_count`.
+    shared_counts: Option<&'a mut BTreeMap<u64, u64>>,
     file: &'a File,
     bucket_count: u64,
     /// By offset: as it was read, and as it is now.
@@ -44,17 +44,18 @@ pub struct Counters<'a> {
 }
 
 impl CounterFile {
-    /// No other process changes a counter during `change`.
-    pub fn change_counters<T>(&mut self, change: impl FnOnce(&mut Counters) -> T) -> io::Result<T> {
+    pub fn change_counters<T>(
+        &mut self,
+        shared_counts: Option<&mut BTreeMap<u64, u64>>,
+        change: impl FnOnce(&mut Counters) -> T,
+    ) -> io::Result<T> {
         let bucket_count = (self.0.metadata()?.len() / BUCKET_BYTES as u64).max(1);
-        retry_on_intr(|| fcntl_lock(&self.0, FlockOperation::LockExclusive))?;
-        let mut counters = Counters { file: &self.0, bucket_count, buckets: BTreeMap::new() };
+        let mut counters = Counters { shared_counts, file: &self.0, bucket_count, buckets: BTreeMap::new() };
         let output = change(&mut counters);
         let mut changed = counters.buckets.iter().filter(|(_, (stored, bucket))| stored != bucket);
         let result = changed.try_for_each(|(offset, (_, bucket))| {
             self.0.write_all_at(bucket.as_flattened().as_flattened(), *offset)
         });
-        fcntl_lock(&self.0, FlockOperation::Unlock)?;
         result.map(|()| output)
     }
 }
@@ -62,6 +63,14 @@ impl CounterFile {
 impl Counters<'_> {
     /// Returns the new count. `id` must be a hash.
     pub fn add_count(&mut self, id: u64, difference: i64) -> u64 {
+        let Some(counts) = &mut self.shared_counts else { return self.add_own_count(id, difference) };
+        let count = counts.remove(&id).unwrap_or(0).saturating_add_signed(difference);
+        counts.extend((count > 0).then_some((id, count)));
+        count
+    }
+
+    /// As `add_count`, for a counter that no other gateway shares.
+    pub fn add_own_count(&mut self, id: u64, difference: i64) -> u64 {
         let offset = id % self.bucket_count * BUCKET_BYTES as u64;
         let (_, bucket) = self.buckets.entry(offset).or_insert_with(|| {
             let mut bucket = Bucket::default();
@@ -93,7 +102,8 @@ mod tests {
     fn counter_in_use_outlives_any_number_of_others_in_its_bucket() {
         let mut file = CounterFile(create_counter_file().unwrap().into());
         let mut add_count = |index, count| {
-            file.change_counters(|counters| counters.add_count(7 + index * BUCKET_COUNT, count)).unwrap()
+            file.change_counters(None, |counters| counters.add_count(7 + index * BUCKET_COUNT, count))
+                .unwrap()
         };
         for index in 1..=100 {
             assert_eq!((add_count(index, 1), add_count(0, 1)), (1, index));

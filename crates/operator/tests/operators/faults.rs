@@ -35,6 +35,7 @@ pub fn build_leak_fault() -> RequestFault {
         filter: Default::default(),
         action: RequestAction::LeakRound,
         is_exhausted: false,
+        shared_counters: None,
     }
 }
 

@@ -54,7 +54,6 @@ impl Operators {
                 is_launch_complete: false,
                 http_access: HttpAccess::default(),
                 gateway_count: 1,
-                remote_nodes: Vec::new(),
                 trusted_validator: None,
             };
             let (committee, faults) = (committee.clone(), faults[index].subscribe());

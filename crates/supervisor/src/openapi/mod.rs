@@ -97,34 +97,31 @@ impl DocumentBuilder {
             "Throughput, latency and faults over time",
         );
         self.add_operation::<FaultListBody>("get", "/v1/faults", "list_faults", "The faults in force");
+        let request_id = json!({
+            "name": "request_id",
+            "in": "query",
+            "description": "A command that is repeated with the same value takes effect once.",
+            "schema": {"type": "integer", "format": "int64", "minimum": 0, "maximum": u32::MAX},
+        });
         self.add_post::<FaultFields, FaultReferenceBody>(
             "/v1/faults",
             "start_fault",
             "Starts a fault, and answers once it is in force",
         );
-        let description =
-            "Another side of a partition of machines has made this end, so it does not count as a change.";
-        let repeated = json!({"name": "repeated", "in": "query", "description": description, "schema": {"type": "boolean"}});
-        let mut request_id = json!({
-            "name": "request_id",
-            "in": "query",
-            "description": "The machines of one side count the heals with the same value once.",
-            "schema": {"type": "integer", "format": "int64", "minimum": 0, "maximum": u32::MAX},
-        });
+        self.paths["/v1/faults"]["post"]["parameters"] = json!([request_id]);
         self.add_operation::<EmptyBody>(
             "delete",
             "/v1/faults",
             "heal_network",
             "Ends all faults and cancels scheduled ones",
-        )["parameters"] = json!([repeated, request_id]);
-        request_id["description"] = json!("Accepted as in a heal. It has no effect on the end of one fault.");
+        )["parameters"] = json!([request_id]);
         let id = json!({"name": "id", "in": "path", "required": true, "schema": {"type": "integer", "format": "int64"}});
         self.add_operation::<FaultReferenceBody>(
             "delete",
             "/v1/faults/{id}",
             "end_fault",
             "Ends one fault",
-        )["parameters"] = json!([id, repeated, request_id]);
+        )["parameters"] = json!([id, request_id]);
     }
 
     fn add_test_control_routes(&mut self) {

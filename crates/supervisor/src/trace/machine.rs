@@ -94,6 +94,15 @@ pub(crate) struct ProcessTrace {
     identity: Peer,
 }
 
+impl ProcessTrace {
+    /// The buffer's header is the memory that the process shares with its supervisor.
+    pub fn set_directive_barrier(&self, is_raised: bool) {
+        if let Some(buffer) = self.machine.state.lock().buffers.get(&self.identity) {
+            buffer.reader.buffer.get_header().has_unread_directive.store(is_raised, Ordering::Release);
+        }
+    }
+}
+
 fn append_event(output: &mut Vec<u8>, node: Node, event: Event) {
     Entry { time_us: get_monotonic_time_us(), clock_error_us: 0, node, event }.encode_binary(output);
 }

@@ -129,7 +129,7 @@ impl Supervisor {
     /// The coordinator consumes what the nodes have recorded before the call. It is cancel-safe.
     pub(crate) async fn collect_trace(&self) {
         let state = &mut *self.trace.state.lock().await;
-        if self.state.lock().links.get_coordinator().is_some() {
+        if !self.is_controller() {
             self.environment.trace.drain_buffers();
             return;
         }

@@ -16,13 +16,10 @@ from wildgate.errors import ApiError, WildgateError
 
 # The second pass is for machines that accept connections but are overloaded.
 PROBE_TIMEOUTS_S = (2.0, 30.0)
-# Longer than a supervisor waits for a majority.
-MAJORITY_PROBE_TIMEOUT_S = 5.0
-# Makes a probe fail unless the machine and its coordinator reach machines with more than half of the validators.
+# Longer than a machine of the majority needs to replace a lost controller.
+MAJORITY_PROBE_TIMEOUT_S = 8.0
+# Makes a probe fail unless the machine reaches a controller that has a majority.
 MAJORITY_QUERY = "?majority=true"
-# Keeps an end from counting as a change, which could make that side's faults replace those of the first.
-# The machines of one side count the heals with one `request_id` once.
-REPEATED_QUERY = "?repeated=true&request_id="
 
 
 class ControlClient:
@@ -77,40 +74,22 @@ class ControlClient:
         return descriptor
 
     def change_faults(self, method: str, path: str, body: object = None) -> Any:
-        """Prefers the majority, whose faults stay in force after a partition."""
-        if len(self._descriptor["machines"]) > 1:
-            self.select_majority()
-        return self.request_json(method, path, body)
-
-    def end_faults(self, path: str) -> None:
-        """Also ends them on the other sides of a partition, if those answer this client."""
-        # A machine may have the first request's heal without having confirmed it.
-        request_id = secrets.randbits(32)
-        repeated_path = f"{path}{REPEATED_QUERY}{request_id}"
+        """Only a machine of the majority accepts a change. One that it could not confirm is repeated once."""
+        if len(self._descriptor["machines"]) == 1:
+            return self.request_json(method, path, body)
+        path = f"{path}?request_id={secrets.randbits(32)}"
+        self.select_majority()
         try:
-            change = self.change_faults("DELETE", f"{path}?request_id={request_id}")
+            return self.request_json(method, path, body)
         except ApiError as error:
-            # A side without a majority answers 503 for an id that another side has issued.
-            hosts = [machine["host"] for machine in self._descriptor["machines"]]
-            if not (error.status == HTTPStatus.SERVICE_UNAVAILABLE and self._repeat_end(repeated_path, hosts)):
+            if error.status != HTTPStatus.GATEWAY_TIMEOUT:
                 raise
-        else:
-            self._repeat_end(repeated_path, change.get("unreachable_machines", []))
-
-    def _repeat_end(self, repeated_path: str, hosts: list[str]) -> bool:
-        """Returns whether one of `hosts` has confirmed the end."""
-
-        def end_on_machine(url: str) -> bool:
-            with suppress(WildgateError, urllib3.exceptions.HTTPError):
-                self._send_request(url, "GET", "/v1/descriptor", PROBE_TIMEOUTS_S[0])
-                self._send_request(url, "DELETE", repeated_path, DEFAULT_TIMEOUT_S)
-                return True
-            return False
-
-        if urls := [machine["control_url"] for machine in self._descriptor["machines"] if machine["host"] in hosts]:
-            with ThreadPoolExecutor(len(urls)) as executor:
-                return sum(executor.map(end_on_machine, urls)) > 0
-        return False
+            self.select_majority()
+            try:
+                return self.request_json(method, path, body)
+            except ApiError as second_error:
+                # A status of 503 would claim that nothing has changed.
+                raise (error if second_error.status == HTTPStatus.SERVICE_UNAVAILABLE else second_error) from None
 
     def request_json(self, method: str, path: str, body: object = None) -> Any:
         """Not retried, because starting a fault is not idempotent."""

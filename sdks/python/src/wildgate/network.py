@@ -176,14 +176,14 @@ class Network:
     def end_fault(self, fault_id: int) -> None:
         """Does nothing if the fault has already ended."""
         try:
-            self._control.end_faults(f"/v1/faults/{fault_id}")
+            self._control.change_faults("DELETE", f"/v1/faults/{fault_id}")
         except ApiError as error:
             if error.status != HTTPStatus.NOT_FOUND:
                 raise
 
     def heal_faults(self) -> None:
         """Ends all faults and cancels the scheduled ones."""
-        self._control.end_faults("/v1/faults")
+        self._control.change_faults("DELETE", "/v1/faults")
 
     @contextmanager
     def inject_fault(self, fault_type: FaultType, **options: Unpack[FaultOptions]) -> Iterator[None]:

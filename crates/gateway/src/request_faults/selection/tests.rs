@@ -1,24 +1,28 @@
 use wildgate_node::RequestFilter;
 use wildgate_node::node_process::counter_file::create_counter_file;
-use wildgate_types::ProducerId;
 
 use super::*;
 
 const HOLD: RequestAction = RequestAction::HoldWrite { delay: None };
 
 fn create_selector(seed: u64, action: RequestAction, filter: RequestFilter) -> Arc<RequestSelector> {
-    let requests =
-        vec![RequestFault { id: 1, seed, filter, action, is_from_scenario: false, is_exhausted: false }];
+    let requests = vec![RequestFault {
+        id: 1,
+        seed,
+        filter,
+        action,
+        is_from_scenario: false,
+        is_exhausted: false,
+        shared_counters: None,
+    }];
     let faults = watch::channel(NodeFaults { requests, ..Default::default() }).1;
-    let (gateway, counters) =
-        (Peer::Producer(ProducerId(0)), CounterFile(create_counter_file().unwrap().into()));
+    let counters = CounterFile(create_counter_file().unwrap().into());
     Arc::new(RequestSelector::new(
-        gateway,
         faults,
         AppRecorder::default(),
         counters,
         ActivityLog::new(),
-        Arc::default(),
+        ControllerClient::default(),
     ))
 }
 

@@ -1,0 +1,74 @@
+# One controller for the faults of several machines
+
+## The problem
+
+In 0.4.0, every side of a partition elected a coordinator and acknowledged changes. When the sides met, one plan replaced the other, and
+further mechanisms tried to save what the loser had promised: a list of ended faults, pending ends for rebooted machines, fault ids with one residue
+per machine, reservations for the fault limits, permits for gateways, and clients that repeated each end on every side.
+Seven known bugs remained. Each fix had added a rule to the merge. No merge can keep two acknowledged changes that contradict each other.
+
+The coordinator also sent the whole plan to every machine each second, on a new connection, and a first launch made every machine call every other.
+
+**Invariant: a change is applied and acknowledged only after machines with more than half of the validators have stored it.**
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Keep merging, and fix the seven cases | Two of them, the even partitions, need a change to be refused. |
+| `openraft` with 3 to 5 voters | The voters are machines that tests destroy: losing three would stop `heal` while 997 of 1,000 run. Raft also assumes that a voter keeps its disk, and the plan still has to reach all other machines. It was ruled out on paper, after a check that it builds. |
+| A fixed controller | Its loss is the most common test of all. |
+| **Paxos on the whole plan, weighted by validators** | Chosen. The plan is one small value, so there is no log, no snapshot and no catch-up. Whenever the validators have a quorum, their machines have a majority. |
+
+The protocol is `crates/control/src/replication`, about 550 lines without IO or a clock. `crates/supervisor/src/controller` adds connections and timeouts,
+on which only liveness depends.
+
+## Where the first design changed
+
+- **No tie-break.** The design let exactly half count as a majority if it included validator 0. But a controller that reaches only that one machine then keeps
+  its role, although three other machines of four could serve everyone. Half of the validators commit no block anyway.
+- **No registration.** The design kept it for the first launch. But the plan must list which incarnation of a machine votes, so it also knows whether a machine has run before.
+  Only a new network has no voters. Its first proposals need a quorum of the validators, and a value follows only after the voters are on a quorum.
+  A launch now takes a number of messages that is linear in the machines.
+- **The membership stays small.** A list of 1,000 incarnations would add 25 kB to each of 1,000 messages per change. An admission of generation 0 is dropped once its machine
+  has learned of it, so only replacements and machines that have never started take space.
+- **A probe precedes each election,** so a machine that returns from a minority has no higher epoch with which to depose the controller.
+- **The plan has files of its own.** `history.json` is replaced by a rename, which fails on a full disk, and `test_failed_heal_takes_effect_later` demands that faults end there.
+  Two preallocated files are overwritten in turn, with one `fdatasync`. A single machine writes neither: its restart is always a new launch.
+- **Keeping the plan only in memory** would save that write. But if two of three machines have a change, one reboots and the other is lost, the remaining majority would not know of it.
+  `test_change_survives_reboot_of_its_only_reachable_holder` is that case.
+- **A heartbeat is no proof of the present.** A frozen machine finds old requests in its socket. So each request repeats the id of the machine's last response, and only a recent
+  id lets a gateway start. That one rule replaced the permits and the checks for a successor.
+- **A flag instead of a revision for stopped gateways.** With a revision, every change would stall requests for a round trip, and forever if the supervisor stopped
+  in between. The flag is raised only when `waitid` shows the process stopped. Validators and operators have no barrier: a command without a `duration` waits 10 s for them, and names their machine.
+- **Shared counts are in the plan.** The design had the controller grant selections from memory, which a takeover would have lost. A gateway now proposes the new counts with the version
+  that it has read. This also runs on one machine, which removed the file lock that a stopped gateway could hold. The price is a commit per counted request, during which one HTTP thread blocks.
+
+## The seeded test
+
+`no_committed_change_is_lost_and_a_healed_network_commits` runs 400 seeds on 7 placements in 4 s: 68,000 commits in 25,000 epochs, with 34,000 replacements, and with partitions,
+full disks, reboots, and lost, late and repeated messages. It was written before the supervisor's part.
+
+- It found one defect of liveness. A machine outside the probed majority could have promised a higher epoch, and the next campaign did not exceed it.
+- It also showed a limit. A replaced directory that is started again counts its own stale vote. Beside a second replacement, "all machines have answered" then loses a change.
+  So such a directory counts as a lost one, and the manual says to keep it off.
+- My first model of "intact" was wrong: it took a stale commit message as proof of an admission, and reported a loss that was beyond the fault limit.
+
+Of 12 deliberate defects in the protocol, it found 11, such as half as a majority (seed 0), a vote before the admission is committed (seed 3), and first voters that are only on a majority (seed 365).
+It cannot find a missing witness for a sole validator host, because it never replaces that host. `test_replaced_validator_host_forks_network` covers that.
+
+## What the processes showed
+
+- A deferred wipe of 1 ms expired during the commit that resolved it, so its record still said "disks unchanged". A fault that is new to a machine is now applied once if it has expired less than 1 s ago.
+- The controller keeps its role when a less busy machine starts later. A handover would interrupt commands for no gain in safety.
+
+## Measurements
+
+MEASUREMENTS
+
+## Limits
+
+- A minority cannot end a fault that has no `duration`. Two machines with equally many validators both have to run.
+- With as many validators on replaced or unstarted machines as on the others, no machine is admitted until all answer.
+- A count can fall short: a commit whose response is lost uses up a turn, and without a controller a counted fault selects nothing.
+- Each commit sends the whole plan to every machine. A counted fault on several gateways of 1,000 machines is therefore slow.
