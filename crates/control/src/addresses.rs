@@ -10,7 +10,7 @@ use wildgate_types::{Digest, Peer, hash_parts};
 
 use crate::descriptor::{MachineDescriptor, NetworkDescriptor, NodeDescriptor, format_dashboard_url};
 use crate::placement::Ports;
-use crate::plan::LastingState;
+use crate::plan::PersistentFaultState;
 use crate::role::Role;
 use crate::settings::Settings;
 
@@ -33,7 +33,7 @@ pub struct NetworkAddresses {
 
 impl NetworkAddresses {
     /// A gateway runs on the machine that adopted it last.
-    pub fn get_machine(&self, identity: Peer, lasting: &LastingState) -> usize {
+    pub fn get_machine(&self, identity: Peer, lasting: &PersistentFaultState) -> usize {
         let adoption = match identity {
             Peer::Producer(index) => lasting.gateway_adoptions.get(&index.0),
             _ => None,
@@ -83,7 +83,7 @@ impl NetworkAddresses {
         }
     }
 
-    pub fn get_node_url(&self, identity: Peer, lasting: &LastingState) -> String {
+    pub fn get_node_url(&self, identity: Peer, lasting: &PersistentFaultState) -> String {
         format!("http://{}", self.get_addresses(identity, self.get_machine(identity, lasting)).http)
     }
 
@@ -92,7 +92,7 @@ impl NetworkAddresses {
     }
 
     /// The descriptor without pids and data directories.
-    pub fn create_descriptor(&self, lasting: &LastingState) -> NetworkDescriptor {
+    pub fn create_descriptor(&self, lasting: &PersistentFaultState) -> NetworkDescriptor {
         let Settings { scenario, placement, control_token, machine, .. } = &self.settings;
         let describe_node = |identity| NodeDescriptor {
             index: Role::split_identity(identity).1,

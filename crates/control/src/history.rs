@@ -12,7 +12,7 @@ use wildgate_node::receipt_file::RECEIPT_FILE_NAME;
 use wildgate_types::Peer;
 
 use crate::directory_marker::DirectoryMarker;
-use crate::plan::LastingState;
+use crate::plan::PersistentFaultState;
 
 /// A supervisor stores this version before it starts a node. Earlier releases read only lower ones, and so refuse the
 /// directory before they can misread or truncate a node's files. Raise it with every change of what nodes store.
@@ -39,7 +39,7 @@ pub struct MachineHistory {
     pub first_incarnations: BTreeMap<usize, Incarnation>,
     /// Written before a node's process starts.
     pub started_nodes: BTreeSet<Peer>,
-    pub lasting: LastingState,
+    pub lasting: PersistentFaultState,
     /// The last confirmed block of each gateway process that has ended. The chain must contain them all.
     #[serde(default)]
     pub confirmed_blocks: BTreeSet<ConfirmedBlock>,

@@ -17,7 +17,7 @@ use crate::access::parse_host;
 use crate::addresses::NetworkAddresses;
 use crate::network_options::NetworkOptions;
 use crate::placement::Placement;
-use crate::plan::{FaultPlan, LastingState};
+use crate::plan::{FaultPlan, PersistentFaultState};
 use crate::role::Role;
 use crate::scenario::Scenario;
 use crate::settings::{Settings, count_cores};
@@ -217,7 +217,7 @@ fn write_directories(
     keys: &[KeyFile],
 ) -> Result<InitSummary> {
     let (first_port, last_port) = compute_port_range(&settings)?;
-    let lasting = FaultPlan::new(&settings.scenario, LastingState::default()).lasting;
+    let lasting = FaultPlan::new(&settings.scenario, PersistentFaultState::default()).lasting;
     let network_id = genesis.compute_network_id();
     let mut addresses = NetworkAddresses {
         settings,

@@ -5,7 +5,7 @@
 
 use anyhow::{Result, ensure};
 use wildgate_control::history::MachineHistory;
-use wildgate_control::plan::LastingState;
+use wildgate_control::plan::PersistentFaultState;
 use wildgate_control::settings::Settings;
 use wildgate_control::state::ProcessState;
 use wildgate_node::data_dir::DataDir;
@@ -51,7 +51,7 @@ pub(crate) fn check_stored_validators(
 impl State {
     /// Copies losses and recoveries into `lasting`. The nodes' directives must follow from the present plan,
     /// or a validator that is about to be wiped would count as recovered.
-    pub(crate) fn update_state_losses(&self, data_dir: &DataDir, lasting: &mut LastingState) {
+    pub(crate) fn update_state_losses(&self, data_dir: &DataDir, lasting: &mut PersistentFaultState) {
         for (identity, node) in &self.nodes {
             let Some(index) = get_validator_index(*identity) else { continue };
             let (status, directive) = (node.handle.status.borrow(), node.handle.directive.borrow());

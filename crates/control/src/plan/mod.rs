@@ -6,8 +6,8 @@
 mod app_activity;
 mod deferred_losses;
 pub mod effects;
-mod lasting;
 mod launch_faults;
+mod persistent_state;
 mod validation;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,8 +17,8 @@ use wildgate_node::shared_counters::SharedCounters;
 use wildgate_types::ValidatorIndex;
 
 pub use self::app_activity::AppCounters;
-pub use self::lasting::{Adoption, LastingState};
 pub use self::launch_faults::READY_TIMEOUT;
+pub use self::persistent_state::{Adoption, PersistentFaultState};
 pub(crate) use self::validation::validate_scenario;
 use crate::fault::{
     Disk, DurationOrigin, Effect, Fault, FaultId, FaultRecord, FaultType, Selector, UnfiredFault,
@@ -97,7 +97,7 @@ pub struct FaultPlan {
     pub heal_count: u64,
     /// The `request_id` of each recent start and heal, newest first, with the fault that it has started.
     recent_commands: Vec<(u32, Option<FaultId>)>,
-    pub lasting: LastingState,
+    pub lasting: PersistentFaultState,
     /// The scenario's `hostile` faults that a command has ended early.
     pub healed_hostility: Vec<FaultRecord>,
     last_id: FaultId,
@@ -137,12 +137,12 @@ fn to_milliseconds(span: TimeSpan) -> u64 {
 
 impl FaultPlan {
     /// Starts the faults that have no `at`.
-    pub fn new(scenario: &Scenario, lasting: LastingState) -> Self {
+    pub fn new(scenario: &Scenario, lasting: PersistentFaultState) -> Self {
         Self::create_plan(scenario, lasting, false)
     }
 
     /// The plan of a machine that has no committed one yet. It has no faults and no schedule.
-    pub fn create_empty(lasting: LastingState) -> Self {
+    pub fn create_empty(lasting: PersistentFaultState) -> Self {
         Self { lasting, ..Self::default() }
     }
 
@@ -151,12 +151,12 @@ impl FaultPlan {
     pub fn create_launch(
         scenario: &Scenario,
         previous: Option<&Self>,
-        reported: &LastingState,
+        reported: &PersistentFaultState,
         has_run: bool,
     ) -> Self {
         let mut lasting = previous.map_or(reported, |previous| &previous.lasting).clone();
         lasting.merge_facts(reported);
-        let is_resumed = has_run || lasting != LastingState::default();
+        let is_resumed = has_run || lasting != PersistentFaultState::default();
         let plan = Self::create_plan(scenario, lasting, is_resumed);
         let (launch_number, last_id) =
             previous.map_or((0, 0), |previous| (previous.launch_number, previous.last_id));
@@ -164,7 +164,7 @@ impl FaultPlan {
         Self { launch_number: launch_number + 1, last_id: last_id.max(plan.last_id), ..plan }
     }
 
-    fn create_plan(scenario: &Scenario, mut lasting: LastingState, is_resumed: bool) -> Self {
+    fn create_plan(scenario: &Scenario, mut lasting: PersistentFaultState, is_resumed: bool) -> Self {
         let create_entry = |fault: Fault| ScheduledFault {
             next_start_ms: fault.at.or(fault.every).map(to_milliseconds),
             retry_ms: 0,

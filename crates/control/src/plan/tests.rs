@@ -19,7 +19,7 @@ fn create_preset(name: &str, validator_count: u16, seed: u64) -> Scenario {
 }
 
 fn create_ready_plan(scenario: &Scenario) -> FaultPlan {
-    FaultPlan { ready_clock_ms: Some(0), ..FaultPlan::new(scenario, LastingState::default()) }
+    FaultPlan { ready_clock_ms: Some(0), ..FaultPlan::new(scenario, PersistentFaultState::default()) }
 }
 
 fn advance_clock(plan: &mut FaultPlan, scenario: &Scenario, clock_ms: u64) {
@@ -182,7 +182,7 @@ fn new_launch_keeps_the_hostile_validators_of_all_machines_and_reuses_no_request
     let mut stored = json!(other.lasting);
     let reserved = json!({"type": "hostile", "validators": [3], "behaviors": ["censor"]});
     stored["reservations"] = json!({"0": {"sequence": 1, "faults": [[reserved, [3]]]}});
-    let mut reported: LastingState = serde_json::from_value(stored).unwrap();
+    let mut reported: PersistentFaultState = serde_json::from_value(stored).unwrap();
     reported.import_reservations();
     let mut plan = FaultPlan::create_launch(&scenario, Some(&previous), &reported, true);
     assert_eq!((plan.lasting.list_hostile(), plan.active.len()), (BTreeSet::from([1, 2, 3]), 0));
@@ -272,7 +272,7 @@ fn overlapping_link_faults_combine() {
     }
 }
 
-fn resume_plan(scenario: &Scenario, lasting: LastingState) -> FaultPlan {
+fn resume_plan(scenario: &Scenario, lasting: PersistentFaultState) -> FaultPlan {
     FaultPlan::create_launch(scenario, None, &lasting, true)
 }
 
@@ -282,7 +282,7 @@ fn resume_postpones_a_launch_wipe_until_ready_and_keeps_its_targets() {
         json!({"type": "crash", "disk": "wipe", "validators": {"count": 5}, "duration": "1s", "every": "1m"});
     let scenario = parse_scenario(json!({"seed": 1, "faults": [wipe]}));
     let first = create_ready_plan(&scenario);
-    let mut resumed = resume_plan(&scenario, LastingState::default());
+    let mut resumed = resume_plan(&scenario, PersistentFaultState::default());
     assert!(resumed.active.is_empty() && resumed.lasting.list_lost().is_empty());
     resumed.ready_clock_ms = Some(0);
     advance_clock(&mut resumed, &scenario, 0);
@@ -291,9 +291,9 @@ fn resume_postpones_a_launch_wipe_until_ready_and_keeps_its_targets() {
 
 #[test]
 fn copy_accepts_a_launch_fault_that_is_only_postponed() {
-    let mut lasting = LastingState::default();
+    let mut lasting = PersistentFaultState::default();
     lasting.set_state_lost(1, true);
-    let check_launch = |disk, lasting: &LastingState| {
+    let check_launch = |disk, lasting: &PersistentFaultState| {
         let crash =
             json!({"type": "crash", "disk": disk, "validators": [0], "duration": "1s", "every": "1m"});
         FaultPlan::new(&parse_scenario(json!({"validators": 4, "faults": [crash]})), lasting.clone())
@@ -312,7 +312,7 @@ fn launch_faults_are_suspended_only_while_they_could_block_a_recovery() {
     let partition = json!({"type": "partition", "validators": [1]});
     let scenario =
         parse_scenario(json!({"validators": 10, "faults": [hostility, partition, {"type": "beacon_stall"}]}));
-    let mut plan = resume_plan(&scenario, LastingState::default());
+    let mut plan = resume_plan(&scenario, PersistentFaultState::default());
     plan.lasting.set_state_lost(2, true);
     assert!(!plan.is_recovery_blocked(&scenario, 0));
     plan.lasting.set_state_lost(3, true);
@@ -337,7 +337,7 @@ fn overdue_launch_suspends_only_faults_that_leave_no_honest_and_prompt_quorum() 
         (json!([delay, crash]), [false, false, true]),
     ] {
         let scenario = parse_scenario(json!({"validators": 4, "faults": faults}));
-        let plan = FaultPlan::new(&scenario, LastingState::default());
+        let plan = FaultPlan::new(&scenario, PersistentFaultState::default());
         assert_eq!(
             [0, 30_000, 90_000].map(|clock_ms| plan.is_recovery_blocked(&scenario, clock_ms)),
             expected

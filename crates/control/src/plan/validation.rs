@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{FaultPlan, LastingState, Moment, READY_TIMEOUT};
+use super::{FaultPlan, Moment, PersistentFaultState, READY_TIMEOUT};
 use crate::fault::FaultType;
 use crate::input::{FieldError, check_field};
 use crate::role::Role;
@@ -10,7 +10,7 @@ use crate::scenario::Scenario;
 
 pub(crate) fn validate_scenario(scenario: &Scenario) -> Result<(), FieldError> {
     scenario.validate_fields()?;
-    let plan = FaultPlan::new(scenario, LastingState::default());
+    let plan = FaultPlan::new(scenario, PersistentFaultState::default());
     validate_rollbacks(scenario, &plan)?;
     validate_launch_faults(scenario, &plan)
 }

@@ -16,7 +16,7 @@ use wildgate_types::{Behavior, Genesis, Peer};
 use crate::descriptor::NetworkDescriptor;
 use crate::history::MachineHistory;
 use crate::network_options::NetworkOptions;
-use crate::plan::{FaultPlan, LastingState};
+use crate::plan::{FaultPlan, PersistentFaultState};
 use crate::role::Role;
 use crate::scenario::Scenario;
 use crate::settings::Settings;
@@ -138,8 +138,8 @@ impl SnapshotManifest {
         Ok(scenario)
     }
 
-    pub(super) fn create_lasting_state(&self) -> LastingState {
-        let mut lasting = LastingState::default();
+    pub(super) fn create_lasting_state(&self) -> PersistentFaultState {
+        let mut lasting = PersistentFaultState::default();
         lasting.past_behaviors.clone_from(&self.past_behaviors);
         lasting.forget_schedule();
         lasting

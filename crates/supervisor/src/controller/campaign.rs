@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tokio::time::Instant;
-use wildgate_control::plan::{FaultPlan, LastingState};
+use wildgate_control::plan::{FaultPlan, PersistentFaultState};
 use wildgate_control::replication::{Epoch, Phase, Proposer, Version, VoteWeights};
 
 use super::messages::{Announcement, ExchangeRequest, Vote};
@@ -18,7 +18,7 @@ pub(super) struct Campaign {
     /// The step whose request this machine's own acceptor has had.
     own_step: Option<ProposerStep>,
     /// The union of the machines' `Vote::lasting`.
-    pub reported_state: LastingState,
+    pub reported_state: PersistentFaultState,
     has_network_run: bool,
     /// By launch number, the clocks of the launches that machines run.
     launch_clocks: BTreeMap<u64, NetworkClock>,
@@ -90,7 +90,7 @@ impl Supervisor {
             proposer: Proposer::new(weights, known_epoch, rand::random()),
             failed_controller,
             own_step: None,
-            reported_state: LastingState::default(),
+            reported_state: PersistentFaultState::default(),
             has_network_run: false,
             launch_clocks: BTreeMap::new(),
             launch: None,

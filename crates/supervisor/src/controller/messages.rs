@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use wildgate_control::history::Incarnation;
-use wildgate_control::plan::{FaultPlan, LastingState};
+use wildgate_control::plan::{FaultPlan, PersistentFaultState};
 use wildgate_control::replication::{Request, Response, Version, VoterId};
 use wildgate_types::{Height, Peer};
 
@@ -57,7 +57,7 @@ pub(crate) struct Vote {
     pub running_launch: Option<(u64, u64)>,
     pub has_run: bool,
     /// Present if it adds to that of the machine's accepted plan.
-    pub lasting: Option<LastingState>,
+    pub lasting: Option<PersistentFaultState>,
     /// See `MachineHistory::first_incarnations`.
     pub first_incarnations: BTreeMap<usize, Incarnation>,
 }

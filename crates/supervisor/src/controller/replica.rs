@@ -8,7 +8,7 @@ use anyhow::Result;
 use axum::Json;
 use tokio::time::Instant;
 use wildgate_control::history::MachineHistory;
-use wildgate_control::plan::{FaultPlan, LastingState};
+use wildgate_control::plan::{FaultPlan, PersistentFaultState};
 use wildgate_control::replication::{Acceptor, Proposal, Request, Response, Version};
 use wildgate_control::settings::Settings;
 use wildgate_node::data_dir::DataDir;
@@ -94,7 +94,7 @@ impl State {
         self.plan = plan;
     }
 
-    fn find_unreported_state(&self) -> Option<LastingState> {
+    fn find_unreported_state(&self) -> Option<PersistentFaultState> {
         let lasting = &self.history.lasting;
         let is_reported =
             match self.replica.acceptor.get_accepted().and_then(|proposal| proposal.value.as_ref()) {

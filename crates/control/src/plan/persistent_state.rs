@@ -35,7 +35,7 @@ struct Reservation {
 
 /// The part of a plan that outlasts a launch. It only grows, so any two versions can be merged.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct LastingState {
+pub struct PersistentFaultState {
     pub past_behaviors: BTreeMap<u16, BTreeSet<Behavior>>,
     /// The targets of scheduled `hostile` faults by schedule index. Repeats and resumes reuse them.
     pub(super) hostile_targets: BTreeMap<usize, Vec<u16>>,
@@ -54,7 +54,7 @@ pub struct LastingState {
     pub gateway_adoptions: BTreeMap<u16, Adoption>,
 }
 
-impl LastingState {
+impl PersistentFaultState {
     pub fn list_behaviors(&self, identity: Peer) -> Vec<Behavior> {
         let Peer::Validator(index) = identity else { return Vec::new() };
         self.past_behaviors.get(&index.0).into_iter().flatten().copied().collect()
