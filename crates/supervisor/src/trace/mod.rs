@@ -36,6 +36,8 @@ use crate::Supervisor;
 const DRAIN_INTERVAL: Duration = Duration::from_millis(250);
 /// The coordinator of several machines collects at every so many drains.
 const REMOTE_COLLECTION_PERIOD: u64 = 4;
+/// Lengthens that period in a large network, to the rate of the controller's heartbeats.
+const MAX_MACHINES_PER_DRAIN: u64 = 50;
 /// After this time, a collection goes on without a machine. It waits `SILENT_MACHINE_TIMEOUT` for one that was silent.
 const MACHINE_TIMEOUT: Duration = Duration::from_secs(2);
 const SILENT_MACHINE_TIMEOUT: Duration = Duration::from_millis(100);
@@ -115,9 +117,11 @@ fn classify_fault(record: &FaultRecord, fault_limit: usize) -> Option<FaultEffec
 impl Supervisor {
     /// Never returns.
     pub(crate) async fn collect_periodically(&self) -> anyhow::Result<()> {
+        let machine_count = self.get_settings().placement.hosts.len() as u64;
+        let period = REMOTE_COLLECTION_PERIOD.max(machine_count / MAX_MACHINES_PER_DRAIN);
         for drain_index in 1_u64.. {
             sleep(DRAIN_INTERVAL).await;
-            if !self.get_settings().is_spread() || drain_index.is_multiple_of(REMOTE_COLLECTION_PERIOD) {
+            if !self.get_settings().is_spread() || drain_index.is_multiple_of(period) {
                 self.collect_trace().await;
             } else {
                 self.environment.trace.drain_buffers();
