@@ -7,9 +7,9 @@ use wildgate_trace::{GapCause, RecordSummary};
 use super::ARRIVAL_TOLERANCE_US;
 use super::attempts::{AttemptTable, FirstAttempt, SavedWrite};
 use super::context::{Context, GAP_BACKOFF_US};
-use super::draws::{LoggedRecord, SavedDraw};
 use super::exchange::Exchange;
 use super::report::{OpenFact, Report};
+use super::saved_draw::{LoggedRecord, SavedDraw};
 use crate::FindingName;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -47,6 +47,8 @@ pub(super) struct Context {
     pub exit_us: Option<u64>,
     /// The indexes in `gaps` of the crashes after which their node has recorded no request.
     crash_indexes: BTreeMap<Node, usize>,
+    /// The earliest start of a gateway's pause that has not ended.
+    pub pause_start_us: Option<u64>,
     faults: BTreeMap<FaultId, Fault>,
     tests: Vec<Test>,
     /// The times of each `Clock` entry that changes the offset between the two clocks.
@@ -55,12 +57,24 @@ pub(super) struct Context {
 
 impl Context {
     pub fn new(settings: FindingSettings, fault_limit: u16) -> Self {
-        let (gaps, exit_us, crash_indexes, faults, tests, clock_readings) = Default::default();
-        Self { settings, fault_limit, gaps, exit_us, crash_indexes, faults, tests, clock_readings }
+        let (gaps, exit_us, crash_indexes, pause_start_us, faults, tests, clock_readings) =
+            Default::default();
+        Self {
+            settings,
+            fault_limit,
+            gaps,
+            exit_us,
+            crash_indexes,
+            pause_start_us,
+            faults,
+            tests,
+            clock_readings,
+        }
     }
 
     pub fn apply_event(&mut self, node: Node, time: Bounds, event: Event) {
-        let time_us = time.latest_us;
+        let (time_us, is_gap) =
+            (time.latest_us, matches!(event, Event::GapStart { .. } | Event::GapEnd { .. }));
         match event {
             Event::Header(header) if header.is_truncated => self.add_gap(node, GapCause::LostEntries, time),
             Event::Clock { unix_ms }
@@ -81,6 +95,9 @@ impl Context {
             Event::Test { name, keys, .. } => self.tests.push(Test { name, keys, end_us: time_us }),
             Event::AppExit => _ = self.exit_us.get_or_insert(time_us),
             _ => {}
+        }
+        if is_gap {
+            self.pause_start_us = self.find_pause_start();
         }
     }
 
@@ -146,8 +163,7 @@ impl Context {
             .any(|gap| gap.cause == GapCause::LostEntries || (gap.cause == GapCause::Pause && gap.is_open()))
     }
 
-    /// The earliest start of a gateway's pause that has not ended.
-    pub fn find_pause_start(&self) -> Option<u64> {
+    fn find_pause_start(&self) -> Option<u64> {
         let open_gaps = self.list_gaps(0..OPEN_END_US).filter(|gap| gap.is_open());
         open_gaps.filter(|gap| gap.cause == GapCause::Pause).map(|gap| gap.times_us.start).min()
     }

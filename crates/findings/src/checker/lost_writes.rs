@@ -15,6 +15,7 @@ use wildgate_trace::{Delivery, FaultEffect, Fingerprint, GapCause, Node, Receipt
 use super::attempts::{AttemptTable, SavedWrite, Write};
 use super::context::Context;
 use super::exchange::{Bounds, End, Exchange, Read, Route};
+use super::recent_records::{RecentRecords, SavedRecord};
 use super::report::{Description, MISSING_ENTRIES, OpenFact, Report};
 use super::{ARRIVAL_TOLERANCE_US, MILLISECOND_US, RETRY_PERIOD_US, SECOND_US};
 use crate::{Finding, FindingName};
@@ -26,23 +27,6 @@ const MIN_TIMEOUT_US: u64 = SECOND_US;
 /// A shorter attempt could have ended before its commit without any fault.
 const MIN_DELAYED_WAIT_US: u64 = 400 * MILLISECOND_US;
 const MAX_LISTED_ATTEMPT_COUNT: usize = 8;
-/// A generation of `LostWrites::saved_records` lasts `RETRY_PERIOD_US`, unless it exceeds this outside a gateway's pause.
-const GENERATION_RECORD_COUNT: usize = 1 << 16;
-
-/// A saved record that may be the copy of a lost one.
-#[derive(Clone, Copy)]
-struct SavedRecord {
-    position: u64,
-    height: u64,
-    write_id: u64,
-    /// Of its write's first attempt.
-    arrival: Bounds,
-    saved_us: u64,
-    /// Its write has a `Wildgate-Operation`.
-    has_operation: bool,
-    /// It follows an equal record whose write had its receipt, which a retry does not.
-    is_recurring: bool,
-}
 
 struct LostWrite {
     /// Those that have ended. The first has an unknown outcome.
@@ -80,8 +64,7 @@ pub(super) struct LostWrites {
     /// A write's positions, or its loss, may be recorded after these reads and copies.
     reads: VecDeque<Read>,
     read_start_us: u64,
-    saved_records: [HashMap<Fingerprint, SavedRecord>; 2],
-    generation_start_us: u64,
+    recent_records: RecentRecords,
 }
 
 impl LostWrites {
@@ -153,19 +136,20 @@ impl LostWrites {
         };
         for hash in Vec::from_iter(lost.indexes.keys().copied()) {
             self.ids_by_hash.entry(hash).or_default().insert(exchange.write_id);
-            for record in self.saved_records.iter().rev().filter_map(|records| records.get(&hash)) {
-                let is_earlier = !lost.add_equal_record(hash, *record) && lost.may_be_copy(record);
-                lost.is_recurring |= is_earlier && self.is_recurring(record);
+            let is_lost = |id| id == exchange.write_id || self.writes.contains_key(&id);
+            for record in self
+                .recent_records
+                .find_records(hash, context.pause_start_us.is_some(), is_lost)
+                .into_iter()
+                .flatten()
+            {
+                let is_earlier = !lost.add_equal_record(record) && lost.may_be_copy(&record);
+                lost.is_recurring |= is_earlier && (record.is_recurring || !is_lost(record.write_id));
             }
         }
         self.ids_by_operation
             .extend(exchange.request.operation.clone().map(|operation| (operation, exchange.write_id)));
         self.writes.insert(exchange.write_id, lost);
-    }
-
-    /// Whether a further equal record would be more than the retry of `record`.
-    fn is_recurring(&self, record: &SavedRecord) -> bool {
-        record.is_recurring || !self.writes.contains_key(&record.write_id)
     }
 
     fn remove_write(&mut self, id: u64) {
@@ -203,7 +187,8 @@ impl LostWrites {
 
     pub fn add_saved_records(&mut self, saved: &SavedWrite, context: &Context) {
         let (exchange, operation) = (saved.exchange, saved.exchange.request.operation.as_ref());
-        let create_record = |position| SavedRecord {
+        let create_record = |position, record: &RecordSummary| SavedRecord {
+            hash: record.hash,
             position,
             height: saved.receipt.height,
             write_id: exchange.write_id,
@@ -216,38 +201,30 @@ impl LostWrites {
         if let Some(lost) = id.filter(|id| **id != exchange.write_id).and_then(|id| self.writes.get_mut(id))
             && !lost.is_operation_repeated
         {
-            lost.copies =
-                saved.list_records().map(|(index, position, _)| (index, create_record(position))).collect();
+            lost.copies = saved
+                .list_records()
+                .map(|(index, position, record)| (index, create_record(position, record)))
+                .collect();
             (lost.copy_request, lost.is_operation_repeated) = (Some(exchange.clone()), true);
         }
+        let has_pause = context.pause_start_us.is_some();
         for (_, position, record) in saved.list_records() {
-            let previous = self.saved_records.iter().find_map(|records| records.get(&record.hash)).copied();
-            let is_recurring = previous.is_some_and(|previous| {
-                previous.write_id != exchange.write_id && self.is_recurring(&previous)
+            self.recent_records.add_record(create_record(position, record), has_pause);
+            let Some(ids) = self.ids_by_hash.get_mut(&record.hash) else { continue };
+            let [_, Some(record)] =
+                self.recent_records.find_records(record.hash, has_pause, |id| self.writes.contains_key(&id))
+            else {
+                continue;
+            };
+            // A write that no further record can change leaves the index, so frequent equal records do not visit it.
+            ids.retain(|id| {
+                self.writes.get_mut(id).filter(|lost| !lost.is_expired(record.arrival)).is_some_and(|lost| {
+                    if lost.add_equal_record(record) {
+                        lost.copy_request.get_or_insert_with(|| exchange.clone());
+                    }
+                    !lost.is_recurring || lost.copies.len() < lost.count_records()
+                })
             });
-            let saved_record = SavedRecord { is_recurring, ..create_record(position) };
-            if let Some(ids) = self.ids_by_hash.get_mut(&record.hash) {
-                // A write that no further record can change leaves the index, so frequent equal records do not visit it.
-                ids.retain(|id| {
-                    let lost = self.writes.get_mut(id).filter(|lost| !lost.is_expired(saved_record.arrival));
-                    lost.is_some_and(|lost| {
-                        if lost.add_equal_record(record.hash, saved_record) {
-                            lost.copy_request.get_or_insert_with(|| exchange.clone());
-                        }
-                        !lost.is_recurring || lost.copies.len() < lost.count_records()
-                    })
-                });
-            }
-            self.saved_records[0].insert(record.hash, saved_record);
-            // The write's own record must not hide an earlier one.
-            self.saved_records[1].extend(previous.map(|previous| (record.hash, previous)));
-        }
-        let age_us = saved.time.latest_us.saturating_sub(self.generation_start_us);
-        let is_full = self.saved_records[0].len() > GENERATION_RECORD_COUNT && age_us > SECOND_US;
-        if age_us > RETRY_PERIOD_US || (is_full && context.find_pause_start().is_none()) {
-            self.generation_start_us = saved.time.latest_us;
-            self.saved_records.swap(0, 1);
-            self.saved_records[0].clear();
         }
     }
 
@@ -275,8 +252,7 @@ impl LostWrites {
     }
 
     pub fn count_items(&self) -> usize {
-        let record_count: usize = self.saved_records.iter().map(HashMap::len).sum();
-        self.writes.len() + self.ids_by_hash.len() + self.reads.len() + record_count
+        self.writes.len() + self.ids_by_hash.len() + self.reads.len() + self.recent_records.count_records()
     }
 }
 
@@ -305,13 +281,14 @@ impl LostWrite {
     }
 
     /// Returns whether `record` is a copy.
-    fn add_equal_record(&mut self, hash: Fingerprint, record: SavedRecord) -> bool {
+    fn add_equal_record(&mut self, record: SavedRecord) -> bool {
         if !self.may_be_copy(&record) {
             return false;
         }
         self.is_recurring |= record.is_recurring;
         let is_later = record.arrival.latest_us >= self.loss_time.earliest_us;
-        let index = self.indexes[&hash].iter().find(|index| is_later && !self.copies.contains_key(index));
+        let index =
+            self.indexes[&record.hash].iter().find(|index| is_later && !self.copies.contains_key(index));
         self.copies.extend(index.map(|index| (*index, record)));
         index.is_some()
     }

@@ -12,7 +12,9 @@ mod draw_retries;
 mod draws;
 mod exchange;
 mod lost_writes;
+mod recent_records;
 mod report;
+mod saved_draw;
 mod storms;
 mod streams;
 
@@ -276,7 +278,7 @@ impl Checker {
 
     fn expire_state(&mut self, now_us: u64) {
         let unsaved_us = self.attempts.expire_writes(now_us, &self.context);
-        let start_us = unsaved_us.min(self.context.find_pause_start().unwrap_or(now_us));
+        let start_us = unsaved_us.min(self.context.pause_start_us.unwrap_or(now_us));
         self.lost_writes.expire_history(now_us, &self.attempts);
         self.draws.expire_draws(start_us.saturating_sub(RETRY_PERIOD_US), &self.attempts);
         self.draw_retries.expire_attempts(now_us);

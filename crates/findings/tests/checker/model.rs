@@ -421,8 +421,8 @@ fn any_split_of_a_trace_gives_the_same_findings() {
     }
 }
 
-/// The entries of second `index` at `rate` writes a second. Of them 5% lose a receipt, 5% are refused once, and 1% are draws.
-fn encode_second(index: u64, rate: u64, output: &mut Vec<u8>) {
+/// The entries of second `index` at `rate` writes a second. 1% are draws. With faults, 5% lose a receipt and 5% are refused once.
+fn encode_second(index: u64, rate: u64, has_faults: bool, output: &mut Vec<u8>) {
     for position in index * rate..(index + 1) * rate {
         let (time_us, height) = (START_US + position * 1_000 * MS / rate, position / 100 + 1);
         let mut add_entry =
@@ -446,6 +446,7 @@ fn encode_second(index: u64, rate: u64, output: &mut Vec<u8>) {
         let receipt = Receipt { first_position: position, height, is_replay: false };
         let answer = Response { status: Some(200), receipt: Some(receipt), ..Response::default() };
         let first_response = match position % 20 {
+            _ if !has_faults => None,
             0 => Some(Response { delivery: Delivery::Lost, ..answer.clone() }),
             1 => Some(Response { status: Some(429), retry_after_s: Some(1), ..Response::default() }),
             _ => None,
@@ -465,15 +466,18 @@ fn encode_second(index: u64, rate: u64, output: &mut Vec<u8>) {
 /// `--nocapture` shows the checker's time.
 #[test]
 fn memory_is_bounded_at_50_000_writes_a_second() {
+    [false, true].into_iter().for_each(check_under_load);
+}
+
+fn check_under_load(has_faults: bool) {
     let (mut checker, mut bytes) = (Checker::new(FindingSettings::default(), 1), Vec::new());
     let (mut duration, mut counts) = (std::time::Duration::ZERO, Vec::new());
-    for index in 0..90 {
+    for index in 0..80 {
         bytes.clear();
-        encode_second(index, 50_000, &mut bytes);
+        encode_second(index, 50_000, has_faults, &mut bytes);
         let start_time = std::time::Instant::now();
         for (entry, entry_index) in decode_entries(&bytes).map(Result::unwrap).zip(0..) {
-            // A supervisor collects every 100 ms.
-            if entry_index % 10_000 == 0 {
+            if entry_index % 32 == 0 {
                 checker.advance_watermark(entry.time_us - 1);
             }
             checker.push_entry(entry);
@@ -481,7 +485,11 @@ fn memory_is_bounded_at_50_000_writes_a_second() {
         duration += start_time.elapsed();
         counts.push(checker.count_retained_items());
     }
-    println!("{:.3} cores, {} bytes a second", duration.as_secs_f64() / 90.0, bytes.len());
+    println!(
+        "has_faults={has_faults}: {:.3} cores, {} bytes a second",
+        duration.as_secs_f64() / 80.0,
+        bytes.len()
+    );
     assert!(counts.iter().all(|count| *count < 280_000), "{counts:?}");
     assert_eq!(checker.list_findings(None, true).0, FindingList::default());
 }
