@@ -9,3 +9,5 @@
   The model tester `notaries` showed the same for a write 8 s after that request, if the clock steps back before the next inspection. That regression stays, since it gives no false finding.
   A step within the last inquiry's round trip, or before the first inspection, is not detected if the next answer is delayed by more than the step.
 - **Tests:** `test_clock_step_gives_abandoned_write` in `tests/regressions`; `step_back_of_the_clock_moves_no_attempt_after_the_exit`.
+
+**Closed** by [the trace's checker](../trace-checker.md). Gone. Tests: `time_after_the_apps_exit_does_not_make_a_write_abandoned`, `test_clock_step_gives_abandoned_write`.

@@ -1,4 +1,4 @@
-# A step of the wall clock gives a false `redraw` (open)
+# A step of the wall clock gives a false `redraw`
 
 - **Found by:** the model tester `cashiers`.
 - **Symptom:** An app polled an overdue draw every 0.8 s, and saved an equal second draw. It got the finding if the clock stepped 10 s ahead between a poll and that draw.
@@ -9,3 +9,5 @@
 - **Rejected:** Shifting the time of the last request by the step. It would then follow a redraw that preceded the step, and acquit it.
 - **Related:** After a step back just behind the second draw, later polls seem to precede that draw. A fix for both must order waits and draws on a clock without steps, also across gateways, which changes the inquiries.
 - **Tests:** `step_of_the_wall_clock_is_no_pause_of_the_app` and `backward_step_of_the_wall_clock_hides_no_later_poll` are expected to fail.
+
+**Closed** by [the trace's checker](../trace-checker.md). Gone. Tests: `step_of_the_wall_clock_is_no_pause_of_the_app`.

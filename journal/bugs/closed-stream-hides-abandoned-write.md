@@ -21,3 +21,5 @@ acknowledgements, as from `nc -N`.
 **Cost.** One `getsockopt` per chunk of an app's stream. A half-closed stream's next event comes 0.8 s later, once.
 
 **Tests.** `test_closed_stream_hides_abandoned_write`, `test_cancelled_stream_hides_abandoned_write`, `test_app_that_half_closes_with_its_stream_request_passes`.
+
+**Closed** by [the trace's checker](../trace-checker.md). Suspected. Tests: `stream_that_may_be_closed_leaves_an_abandoned_write_suspected`, `test_closed_stream_hides_abandoned_write`.

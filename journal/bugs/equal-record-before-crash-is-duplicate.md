@@ -6,3 +6,5 @@
 - **Fix:** While a write is open, the gateway stores the height of each block before that block is readable.
 - **Cost:** One observer event per block while a write is open; not measured. An equal record in a block that had not reached the gateway at its crash still counts as a copy, as it does after a timeout.
 - **Tests:** `test_equal_record_before_crash_is_duplicate`.
+
+**Closed** by [the trace's checker](../trace-checker.md). Suspected. Tests: `equal_record_before_a_crash_or_a_timeout_is_only_suspected`, `test_equal_record_before_crash_is_duplicate`.

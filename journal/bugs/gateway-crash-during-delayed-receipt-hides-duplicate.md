@@ -8,3 +8,5 @@
 - **With a lost machine** that hid the duplicate for the whole wait of 1 s. A retry now first probes the other machines, which takes the wait for a silent one, and only then prepares its answer. This costs an answered retry a second round trip
   (`test_waiting_receipt_of_lost_machine_counts_as_served`). No protocol removes the last round trip: the survivors have the same messages whether the machine is lost just before or just after it sends the receipt, and the second app is correct.
 - **Tests:** `crash_cancels_a_prepared_answer_unless_events_are_lost`.
+
+**Closed** by [the trace's checker](../trace-checker.md). Proven after a crash, and suspected with a lost machine. Tests: `retry_that_is_open_when_its_machine_is_lost_leaves_a_duplicate_suspected`.

@@ -6,3 +6,5 @@
 - **Fix:** An attempt records whether the log was stale. If so, only the draws that are still pending when it is saved count.
 - **Cost:** Such a bet passes if its draw becomes ready during the hold. The gateway cannot tell when the blocks that it catches up on were committed.
 - **Test:** `write_that_met_a_stale_log_is_compared_with_the_draws_that_stay_pending`.
+
+**Closed** by [the trace's checker](../trace-checker.md). Proven. Tests: `held_bet_is_judged_as_of_its_arrival_although_its_gateway_catches_up`.

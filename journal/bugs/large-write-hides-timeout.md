@@ -22,3 +22,5 @@ The connection now reads that time first, if 32 KiB are waiting.
 **Cost.** One `FIONREAD` call per read. After a pause, a client that half-closes with a large write waits up to 0.8 s for the probes, and can get its status line in pieces.
 
 **Tests.** `test_large_write_timeout_behind_proxy_hides_duplicate_write`, `test_app_that_half_closes_with_a_large_write_passes`.
+
+**Closed** by [the trace's checker](../trace-checker.md). Suspected if the half-close may be a timeout. Tests: `receipt_after_a_half_close_leaves_both_findings_suspected`, `test_large_write_timeout_behind_proxy_hides_duplicate_write`.

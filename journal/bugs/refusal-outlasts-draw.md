@@ -1,4 +1,4 @@
-# A refusal that outlasted the draw hid a late bet or a redraw (partly open)
+# A refusal that outlasted the draw hid a late bet or a redraw
 
 - **Found by:** the model tester `arcades`.
 - **Symptom:** A bet was first sent while its draw was pending, and refused once. Its retry found the draw ready, and the run passed with nothing unchecked. A refused second draw hid `redraw` alike.
@@ -13,3 +13,5 @@
   Both send the same two requests at the same times, and only an equal key would join them. The second app must pass.
 - **Tests:** `test_refusal_outlasts_draw_and_hides_late_bet`, `test_refusal_outlasts_draw_and_hides_redraw`, `refused_bet_is_judged_although_another_gateway_saves_it`, and
   `test_retry_on_other_gateway_hides_late_bet`, whose case with another key is expected to fail.
+
+**Closed** by [the trace's checker](../trace-checker.md). Suspected under a new key, and proven with an operation. Tests: `refusal_that_outlasts_the_draw_hides_no_late_bet`, `test_retry_on_other_gateway_hides_late_bet`.

@@ -18,3 +18,5 @@
   so ending it there would widen [the false finding after a failover](failover-flags-timely-bets.md).
 - **Tests:** `key_of_a_refused_write_explains_no_bet_once_its_gateway_has_saved_it`, `saved_bet_keeps_the_arrival_of_its_first_refusal`,
   and `key_of_a_refused_write_explains_no_bet_once_another_gateway_has_saved_it`, which is expected to fail.
+
+**Closed** by [the trace's checker](../trace-checker.md). Gone: a key ends with its receipt. Tests: `refusal_explains_no_bet_once_its_write_is_saved_on_any_gateway`.

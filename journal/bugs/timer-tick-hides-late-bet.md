@@ -1,4 +1,4 @@
-# A bet within a timer tick of its draw can pass (open)
+# A bet within a timer tick of its draw can pass
 
 - **Found by:** CI, in which `test_failover_leaves_refusal_for_late_bet` failed once on a starved host.
 - **Symptom:** With two gateways, 2 of 100 bets that were sent right after their draw's receipt to a gateway that was paused for 20 ms more passed, with nothing unchecked. None of 100 that were sent 20 ms later did.
@@ -8,3 +8,5 @@
 - **Fix of the tests:** With several gateways, a late bet follows the receipt by `MAX_ARRIVAL_ERROR_S`. So that this delay hides nothing, `test_late_bet_passes_on_lagging_gateway` pauses its gateway during the draw,
   and `test_late_bet_passes_on_lagging_remote_gateway` requires the report of the commit in that gateway's event log.
 - **Test:** `test_timer_tick_hides_late_bet`, which is expected to fail in some runs.
+
+**Closed** by [the trace's checker](../trace-checker.md). Suspected, and proven with `Wildgate-Call` or `delay_receipt`. Tests: `arrival_that_straddles_the_draw_is_suspected_unless_a_header_dates_it`, `delayed_receipt_separates_a_timely_bet_from_one_that_follows_the_receipt`.

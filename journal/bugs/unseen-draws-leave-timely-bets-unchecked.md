@@ -8,3 +8,5 @@
 - **Cost:** Up to 4,096 lists per gateway in the inspector. To bound their size, a list still merges the middle ones of over 256 draws, and a bet that arrived among those counts as unchecked.
   The probes of one list [can outlast the final query](serial-probes-leave-bets-unchecked.md).
 - **Tests:** `bet_is_compared_with_each_draw_that_has_become_ready`, and `timely_bet_among_over_256_unseen_draws_is_checked`, which is expected to fail.
+
+**Closed** by [the trace's checker](../trace-checker.md). Gone. Tests: `bet_among_thousands_of_draws_is_judged_exactly`.
