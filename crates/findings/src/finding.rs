@@ -121,7 +121,7 @@ pub struct Finding {
     /// What the trace does not show about a suspected finding; `None` for a proven one.
     #[serde(default)]
     pub open_fact: Option<String>,
-    /// The trace entries of its requests, each write with its first 10 records.
+    /// The trace entries of its requests, each write with at most 10 of its records.
     #[serde(default)]
     #[schemars(with = "Vec<BTreeMap<String, serde_json::Value>>")]
     pub requests: Vec<Entry>,

@@ -15,7 +15,7 @@ use super::exchange::{Bounds, End, Exchange, Read, Route};
 use super::hash_value;
 use super::report::Report;
 use super::saved_draw::{DISCONNECT_DELAY_US, LoggedRecord, Readiness, SavedDraw, Successor, Waits};
-use super::{ARRIVAL_TOLERANCE_US, SECOND_US};
+use super::{ARRIVAL_TOLERANCE_US, RETRY_PERIOD_US, SECOND_US};
 use crate::finding::{describe_redraw, describe_repeated_id};
 use crate::{Finding, FindingName};
 
@@ -24,6 +24,9 @@ pub(super) fn identify_scope(record: &RecordSummary) -> Option<u64> {
     (record.key.is_some() || record.scope_hash.is_some())
         .then(|| hash_value((&record.key, record.scope_hash)))
 }
+
+/// Beyond this many draws, a ready one is kept only as long as the trace shows a need for it.
+const MIN_DRAW_COUNT: usize = 1 << 13;
 
 #[derive(Default)]
 struct ScopeDraws {
@@ -163,7 +166,8 @@ impl DrawTable {
                 && !context.settings.is_ignored_kind(&summary.kind)
                 && !self.draws.contains_key(&position)
             {
-                self.add_draw(create_record(), saved, attempts);
+                let (exchange, index) = saved.exchange.retain_record(index);
+                self.add_draw(LoggedRecord { exchange, index, ..create_record() }, saved, attempts);
             }
         }
         self.locate_draws(saved.exchange);
@@ -280,8 +284,11 @@ impl DrawTable {
             .for_each(|round| self.add_ready_round(round, Readiness { time: read.time, height: u64::MAX }));
     }
 
-    /// No record that is saved from now on was first sent before `start_us`.
+    /// The trace has no sign of a write that is still unsaved and was first sent before `start_us`.
     pub fn expire_draws(&mut self, start_us: u64, attempts: &AttemptTable) {
+        // A call's age, or a busy gateway, can show an earlier attempt only with the write itself.
+        let margin_us = if self.draws.len() > MIN_DRAW_COUNT { SECOND_US } else { RETRY_PERIOD_US };
+        let start_us = start_us.saturating_sub(margin_us);
         let is_needed = |readiness: &Readiness| readiness.time.latest_us >= start_us;
         self.commit_times.retain(|_, time| time.latest_us >= start_us);
         self.ready_rounds.retain(|_, readiness| is_needed(readiness));

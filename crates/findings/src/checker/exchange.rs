@@ -3,9 +3,11 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
-use wildgate_trace::{Delivery, Entry, Event, FaultId, Node, RecordSummary, Request, Response, SmolStr};
+use wildgate_trace::{
+    Delivery, Entry, Event, FaultId, Node, RecordSummary, Request, Response, SmolStr, Write,
+};
 
 use super::hash_value;
 
@@ -95,7 +97,7 @@ impl Target {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct End {
     pub time_us: u64,
     pub clock_error_us: u32,
@@ -149,6 +151,22 @@ impl Exchange {
             Some(None) => (Target::default(), hash_value((node, request.id))),
         };
         Self { node, time_us, clock_error_us, request, arrival, target, write_id, end: OnceLock::new() }
+    }
+
+    /// Returns it and `index`, or a copy with only the record at `index` if a finding could not list all.
+    pub fn retain_record(self: &Arc<Self>, index: usize) -> (Arc<Self>, usize) {
+        let write = self.request.write.as_ref().filter(|write| write.records.len() > MAX_LISTED_RECORD_COUNT);
+        let (Some(write), Some(_)) = (write, self.end.get()) else { return (self.clone(), index) };
+        let Request { target, operation, client, .. } = &self.request;
+        let (idempotency_key, records) = (write.idempotency_key.clone(), vec![write.records[index].clone()]);
+        let request = Request {
+            target: target.clone(),
+            operation: operation.clone(),
+            client: client.clone(),
+            write: Some(Write { idempotency_key, records, ..*write }),
+            ..self.request
+        };
+        (Arc::new(Self { request, target: Target::default(), end: self.end.clone(), ..**self }), 0)
     }
 
     pub fn list_records(&self) -> &[RecordSummary] {
@@ -207,7 +225,7 @@ impl Exchange {
 
 /// A page, a draw, a proof or a stream's events, which the app has or may have received.
 pub(super) struct Read {
-    pub exchange: std::sync::Arc<Exchange>,
+    pub exchange: Arc<Exchange>,
     pub positions: Range<u64>,
     pub time: Bounds,
 }

@@ -43,7 +43,7 @@ const SECOND_US: u64 = 1_000_000;
 const RETRY_PERIOD_US: u64 = 60 * SECOND_US;
 /// The earliest arrival of a request that follows an event at once precedes that event by the kernel's timer tick.
 const ARRIVAL_TOLERANCE_US: u64 = 50 * MILLISECOND_US;
-const EXPIRY_INTERVAL_US: u64 = 5 * SECOND_US;
+const EXPIRY_INTERVAL_US: u64 = 2 * SECOND_US;
 
 /// For identities that stay in memory. It is several times as fast on short values as the trace's stable hash.
 fn hash_value(value: impl Hash) -> u64 {
@@ -278,9 +278,13 @@ impl Checker {
 
     fn expire_state(&mut self, now_us: u64) {
         let unsaved_us = self.attempts.expire_writes(now_us, &self.context);
-        let start_us = unsaved_us.min(self.context.pause_start_us.unwrap_or(now_us));
+        let gaps = self.context.list_gaps(now_us.saturating_sub(RETRY_PERIOD_US)..u64::MAX);
+        let outage_times_us = gaps
+            .filter(|gap| gap.cause == GapCause::Crash)
+            .map(|gap| gap.times_us.start.max(now_us.saturating_sub(RETRY_PERIOD_US)));
+        let start_us = outage_times_us.chain(self.context.pause_start_us).fold(unsaved_us, u64::min);
         self.lost_writes.expire_history(now_us, &self.attempts);
-        self.draws.expire_draws(start_us.saturating_sub(RETRY_PERIOD_US), &self.attempts);
+        self.draws.expire_draws(start_us, &self.attempts);
         self.draw_retries.expire_attempts(now_us);
         self.streams.expire_streams(now_us);
         self.storms.expire_periods(now_us);

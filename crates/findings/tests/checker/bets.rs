@@ -335,6 +335,29 @@ fn bet_among_thousands_of_draws_is_judged_exactly() {
 }
 
 #[test]
+fn refused_bet_keeps_its_draw_among_many_and_a_draw_keeps_only_its_own_record() {
+    let mut trace = Trace::new();
+    let mut records = Vec::from_iter(
+        (0..10_000).map(|index| change_field(create_draw("a", 2), "/key", json!(index.to_string()))),
+    );
+    records.push(create_draw("a", 2));
+    trace.save_records(None, &records);
+    trace.refuse_records(Some("bet"), &create_bets(&[1]));
+    for _ in 0..10 {
+        trace.commit_round(2);
+        trace.advance_time(5_000);
+    }
+    trace.save_records(Some("bet"), &create_bets(&[1]));
+    assert_eq!(trace.finish_app(), [(Proven, BetAfterDraw, vec![10_000, 10_001])]);
+    let Event::Request(request) = &trace.list_findings(None, true).0.findings[0].requests[0].event else {
+        panic!("no request")
+    };
+    let keys =
+        Vec::from_iter(request.write.as_ref().unwrap().records.iter().map(|record| record.key.as_deref()));
+    assert_eq!(keys, [Some("t")]);
+}
+
+#[test]
 fn ticket_of_a_scheduled_lottery_is_late_only_once_its_round_is_due() {
     for (round, is_refused) in [(5, false), (1_000, false), (4, true)] {
         let mut trace = Trace::new();

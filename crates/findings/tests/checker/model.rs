@@ -490,6 +490,6 @@ fn check_under_load(has_faults: bool) {
         duration.as_secs_f64() / 80.0,
         bytes.len()
     );
-    assert!(counts.iter().all(|count| *count < 280_000), "{counts:?}");
+    assert!(counts.iter().all(|count| *count < 230_000), "{counts:?}");
     assert_eq!(checker.list_findings(None, true).0, FindingList::default());
 }
