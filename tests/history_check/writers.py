@@ -39,6 +39,13 @@ class Request:
     has_draw: bool = False
     creation_time: float = dataclasses.field(default_factory=time.monotonic)
 
+    def has_selected_key(self) -> bool:
+        return any(f'"key":"{SELECTED_KEY}"'.encode() in record for record in self.records)
+
+    def move_to_gateway(self, gateway: Node) -> "Request":
+        """A request with SELECTED_KEY stays, because only the gateway that selected it has its `retry_window`."""
+        return self if self.has_selected_key() else dataclasses.replace(self, gateway=gateway)
+
 
 class Writers:
     def __init__(self, network: Network, history: HistoryWriter, seed: int, rate: int) -> None:
@@ -101,7 +108,7 @@ class Writers:
         if variant in (6, 7, 8):
             return [dataclasses.replace(request, key=None)]
         if variant in (9, 10):
-            return [request, dataclasses.replace(request, gateway=self.select_gateway())]
+            return [request, request.move_to_gateway(self.select_gateway())]
         if variant == 11:
             invalid = self.create_request(2)
             return [request, dataclasses.replace(invalid, records=[*invalid.records, b"{}"], refusal_status=400)]
@@ -139,7 +146,7 @@ class Writers:
             allow_late |= status in UNKNOWN_STATUSES and request.has_draw and not request.refusal_status
             if request.key is None or self.is_aborted.wait(RETRY_INTERVAL_S):
                 return
-            request = dataclasses.replace(request, gateway=self.retry_random.choice(self.network.list_gateways()))
+            request = request.move_to_gateway(self.retry_random.choice(self.network.list_gateways()))
         if status == 200 and request.key and request.request_id not in self.sampled_request_ids:
             if request.request_id.endswith("0"):
                 self.sampled_request_ids.add(request.request_id)
@@ -165,7 +172,7 @@ class Writers:
             record_count=len(request.records),
             digest=digest_texts(request.records),
             has_draw=request.has_draw,
-            has_selected_key=f'"key":"{SELECTED_KEY}"'.encode() in body,
+            has_selected_key=request.has_selected_key(),
             allow_late=allow_late,
             refusal_status=request.refusal_status,
             status=status,

@@ -548,7 +548,10 @@ def test_foreign_draw_pending_after_restart(start_network):
     network, positions = start_network('gateways = 2\nbeacon_mode = "on_demand"'), []
     stall_id = network.inject_fault("beacon_stall")
     for index in 1, 0:
+        # Only while the other gateway is down is the draw certain to be in this one's stream.
+        crash_id = network.inject_fault("gateway_crash", gateways=[1 - index])
         positions.append(network.save_draw(f"hand-{index}", index))
+        network.end_fault(crash_id)
         time.sleep(3)
     network.inject_fault("gateway_crash", gateways=[1])
     network.restart_gateway(gateways=[0])

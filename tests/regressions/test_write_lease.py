@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import json
+import os
 import random
 import signal
 import threading
@@ -13,7 +14,8 @@ import pytest
 
 from harness.conditions import map_concurrently, require_setup, wait_until
 from harness.connections import open_connection
-from harness.processes import send_signal
+from harness.disks import fill_disk, mount_tmpfs
+from harness.processes import run_tool, send_signal
 from harness.records import HAND, build_bet, build_draw
 
 FORCED_OUTCOME = [1, 2, 3, 4, 5]
@@ -132,6 +134,26 @@ def test_uncommitted_attempt_of_a_crashed_holder_is_saved_once(start_network):
     assert_saved_once(network, {"bet": receipt})
 
 
+@pytest.mark.needs("root")
+def test_holder_with_full_disk_is_replaced(stack, tmp_path, start_network):
+    network = start_network("gateways = 2")
+    network.require_command("down")
+    gateway_directory = network.directory / "gateways/0"
+    run_tool("cp", "-a", gateway_directory, tmp_path / "copy")
+    run_tool("cp", "-aT", tmp_path / "copy", mount_tmpfs(stack, gateway_directory, "64m"))
+    stack.callback(network.stop_nodes)
+    network.start_nodes()
+    receipts = {"before": network.save_records([build_bet("before")], "before")}
+    with fill_disk(gateway_directory):
+        is_full = wait_until(lambda: network.write_records([build_bet(os.urandom(300_000).hex())]).status == 503, 90)
+        require_setup(is_full, "gateway 0 takes writes on a full disk")
+        for index in (1, 0):
+            assert network.save_records([build_bet("before")], "before", index=index) == receipts["before"]
+            receipts[f"new-{index}"] = network.save_records([build_bet(f"new-{index}")], f"new-{index}", index=index)
+    wait_for_gateways(network)
+    assert_saved_once(network, receipts)
+
+
 def test_request_fault_selects_a_forwarded_write_once_and_no_retry(start_network):
     network = start_network("gateways = 2")
     receipt = network.save_records(key="saved")
@@ -245,9 +267,10 @@ def test_paused_gateway_does_not_miss_forced_outcome(start_network):
         assert list_forced_flags(network, key) == [True, False]
 
 
+@pytest.mark.parametrize("is_draw_dropped", [False, True])
 @pytest.mark.parametrize("holder_index", [0, 1])
-def test_stopped_holder_does_not_block_instruction(start_network, holder_index):
-    """The holder crashes while its forced draw is in the paused leader's socket. That draw may or may not be saved."""
+def test_stopped_holder_does_not_block_instruction(start_network, holder_index, is_draw_dropped):
+    """The holder crashes while its forced draw is in the paused leader's socket. A crash of the leader drops it."""
     network = start_network("gateways = 2\nallow_forced_draws = true")
     if holder_index == 1:
         move_lease_to_standby(network)
@@ -255,8 +278,10 @@ def test_stopped_holder_does_not_block_instruction(start_network, holder_index):
     pause_id = network.inject_fault("pause", validators="all")
     network.write_records([build_distant_draw("lost", "table")], index=holder_index, timeout_s=1)
     crash_id = network.inject_fault("gateway_crash", gateways=[holder_index])
-    network.inject_fault("crash", validators="all", duration="100ms")
+    if is_draw_dropped:
+        network.inject_fault("crash", validators="all", duration="100ms")
     network.end_fault(pause_id)
+    network.retry_write(index=1 - holder_index).require_body()
     network.retry_write([build_distant_draw("next", "table")], index=1 - holder_index).require_body()
     network.end_fault(crash_id)
     wait_for_gateways(network)
