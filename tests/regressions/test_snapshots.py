@@ -281,6 +281,19 @@ def test_several_machines_restore_a_snapshot(start_cluster, create_network, snap
         network.assert_command("audit")
 
 
+def test_snapshot_of_several_machines_under_load_has_every_earlier_receipt(start_cluster, create_network, snapshot_path):
+    """The last block of each snapshot has records, and is not yet committed when its certificate is read."""
+    cluster = start_cluster(4, "seed = 1\ndata_shards = 2", validator_count=4)
+    writer = KeyedWriter(cluster)
+    with repeat_in_background(writer.write_value, 0.005, thread_count=8):
+        for source in (cluster, *cluster.machines):
+            earlier_receipts = writer.wait_for_receipts(20)
+            source.assert_command("snapshot", snapshot_path)
+    restored = create_network("restored")
+    restored.assert_launch("--from", snapshot_path)
+    assert_has_receipts(restored, earlier_receipts)
+
+
 def test_replacement_from_snapshot_recovers_its_votes(network, create_cluster, snapshot_path):
     """The fresh copy has the snapshot's chain, and must not take it for all that its validator has voted for."""
     network.save_values(range(3))
