@@ -281,7 +281,9 @@ def test_several_machines_restore_a_snapshot(start_cluster, create_network, snap
         network.assert_command("audit")
 
 
-def test_snapshot_of_several_machines_under_load_has_every_earlier_receipt(start_cluster, create_network, snapshot_path):
+def test_snapshot_of_several_machines_under_load_has_every_earlier_receipt(
+    start_cluster, create_network, snapshot_path
+):
     """The last block of each snapshot has records, and is not yet committed when its certificate is read."""
     cluster = start_cluster(4, "seed = 1\ndata_shards = 2", validator_count=4)
     writer = KeyedWriter(cluster)

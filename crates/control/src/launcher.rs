@@ -122,6 +122,7 @@ impl LaunchedNetwork {
     ) -> Result<Result<Self, Output>> {
         let cleanup = tokio::task::spawn_blocking(remove_orphaned_directories);
         let source = options.from_dir.as_deref().map(std::path::absolute).transpose()?;
+        ensure!(source.iter().all(|path| path.to_str().is_some()), "the path of --from is not UTF-8");
         let (data_dir, scenario) = match (&source, &options.data_dir) {
             (Some(source), path) => {
                 let scenario =

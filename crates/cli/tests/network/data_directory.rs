@@ -53,9 +53,13 @@ fn path_that_is_not_utf8_is_refused() {
     let directory = TempDir::new().unwrap();
     let path = directory.path().join(OsStr::from_bytes(b"caf\xe9"));
     fs::create_dir(&path).unwrap();
-    for arguments in
-        [&UP_SMALL[..], &["init", "--json", "--hosts", "localhost"], &["run", "--", "true"], &["status"]]
-    {
+    for arguments in [
+        &UP_SMALL[..],
+        &["init", "--json", "--hosts", "localhost"],
+        &["run", "--", "true"],
+        &["run", "--from", "seeded", "--", "true"],
+        &["status"],
+    ] {
         let output = create_command(arguments).current_dir(&path).env("TMPDIR", &path).output().unwrap();
         assert_eq!(output.status.code(), Some(1));
         expect_failure(output, "is not UTF-8");
