@@ -14,3 +14,4 @@
 - **Limit:** A file system that fails without a reboot also keeps the futex set. The original is recognized by the inode and change time of `genesis.json`; its copy is not.
 - **Tests:** `test_alignment_drops_blocks_only_in_a_running_copy`, `test_copy_from_another_boot_needs_declaration`,
   `test_running_copy_without_shards_of_earlier_records_is_refused`.
+- **Closed:** No launch drops a block. `liveness.bin` and `running-copy` are gone, and [`--from DIR`](../snapshots.md) restores a copy from any boot. See `test_copy_from_another_boot_needs_no_declaration` and `test_copy_from_failed_file_system_drops_no_block`.

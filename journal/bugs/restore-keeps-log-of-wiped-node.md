@@ -11,3 +11,4 @@
   after a power loss that undid a wipe, after a heal on a full disk, after a second `rsync`, and for a running copy whose directory reused an inode. The list and the logs cannot change atomically, and the refusal advised deleting a live log.
   The required store also blocked `heal` on a full disk after a replacement. The change was undone.
 - **Test:** `test_restore_keeps_log_of_wiped_node`, `test_launch_keeps_earlier_log_of_wiped_node`. `test_restore_of_killed_network_keeps_log_of_wiped_node` is expected to fail.
+- **Closed:** A [marker file](../snapshots.md#recognizing-a-copy) shows the restore, and `up` refuses the later log instead of removing it. The tests pass.

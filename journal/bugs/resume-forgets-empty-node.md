@@ -7,3 +7,4 @@
 - **Cost:** None.
 - **Still open:** A kill forgets the list, as the model tester `fetches` showed. Keeping it stored while nodes run [was tried and undone](restore-keeps-log-of-wiped-node.md).
 - **Test:** `test_restore_keeps_log_of_node_wiped_before_resume`, which is expected to fail with a kill.
+- **Closed:** A stop lists every node without a log, and a [marker file](../snapshots.md#recognizing-a-copy) shows the restore. The test passes.

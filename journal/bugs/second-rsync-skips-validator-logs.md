@@ -9,3 +9,4 @@
   The model tester `mirrors` showed that a restore or wipe between two stops of one second discards the first stop's time.
 - **Cost:** For about 1 s after a stop, those times are in the future.
 - **Test:** `test_second_rsync_skips_validator_logs`, which is expected to fail after a SIGKILL, and `test_rsync_after_short_run_skips_logs`.
+- **Closed:** `up` refuses any copy without a clean stop, and [snapshots](../snapshots.md) back up a running network. The test passes.

@@ -5,3 +5,4 @@
 - **Cause:** The lost logs and the one that has the block form a quorum.
 - **Why it stays open:** The logs are the same if that quorum confirmed the block before the copy began, while the fourth validator and the gateway's log lagged. To start would then drop a confirmed record.
 - **Tests:** `test_successive_losses_during_copy_are_refused`, which is expected to fail.
+- **Closed:** [`--from DIR`](../snapshots.md) restores such a copy, and says that it is not proven complete. See `test_successive_losses_during_copy_are_restored`.
