@@ -203,6 +203,7 @@ def test_rsync_restore_of_running_copy_is_refused(start_network, create_network,
     for path in [path for path in backup.directory.rglob("*") if path.is_file()]:
         output_path = network.directory / path.relative_to(backup.directory)
         if not (output_path.exists() and filecmp.cmp(path, output_path, shallow=False)):
+            output_path.parent.mkdir(exist_ok=True)
             path.replace(output_path)
     assert_copy_restores(network)
 
