@@ -23,6 +23,8 @@ const QUOTED_LOG_LINE_COUNT: usize = 5;
 pub struct FinishedRun<'a> {
     pub data_dir: &'a Path,
     pub is_resumed: bool,
+    /// Replaces the one that the run's own arguments give.
+    pub repeat_command: Option<&'a str>,
     pub report_directory: Option<&'a Path>,
     pub command_exit_code: u8,
     pub interruption: Option<Interruption>,
@@ -169,7 +171,10 @@ pub fn create_report(run: &FinishedRun) -> Result<RunReport> {
     Ok(RunReport::new(
         run.state,
         RunInput {
-            repeat_command: create_repeat_command(run.state, resumed_data_dir, run.report_directory)?,
+            repeat_command: match run.repeat_command {
+                Some(command) => command.to_owned(),
+                None => create_repeat_command(run.state, resumed_data_dir, run.report_directory)?,
+            },
             command_exit_code: run.command_exit_code.into(),
             timeline: run.timeline.clone(),
             checks,

@@ -6,10 +6,11 @@ use anyhow::{Context, Result};
 use itertools::Itertools;
 use wildgate_report::{ExploredFailure, FAILURES_FILE_NAME};
 
-use crate::runner::{OUTPUT_FILE_NAME, Runner};
+use crate::runner::{OUTPUT_FILE_NAME, RUN_LOG_NAME, Runner};
 use crate::shrink::ShrunkFailure;
 
-const RUN_FILE_NAMES: [&str; 4] = [OUTPUT_FILE_NAME, "report.html", "report.json", "trace.jsonl"];
+const RUN_FILE_NAMES: [&str; 5] =
+    [OUTPUT_FILE_NAME, RUN_LOG_NAME, "report.html", "report.json", "trace.jsonl"];
 
 pub fn create_directory(directory: &Path) -> Result<()> {
     std::fs::create_dir_all(directory)
@@ -54,12 +55,6 @@ fn write_failure(
 ) -> Result<ExploredFailure> {
     let (result, scenario_file) = (&shrunk.result, format!("{name}.toml"));
     let scenario_path = directory.join(&scenario_file);
-    let mut words =
-        ["wildgate", "run", "--scenario", &scenario_path.to_string_lossy(), "--fail-on-findings", "--"]
-            .map(String::from)
-            .to_vec();
-    let test_command = runner.build_test_command(Path::new("tests.xml"), shrunk.test.as_deref());
-    words.extend(test_command.iter().map(|word| word.to_string_lossy().into_owned()));
     let main_failure = result.find_failure(&shrunk.group).context("the run lacks its own failure")?;
     let other_failures = result.failures.iter().filter(|failure| failure.group != shrunk.group);
     let failure = ExploredFailure {
@@ -77,7 +72,8 @@ fn write_failure(
         failed_replay_count: shrunk.failed_replay_count,
         scenario_file,
         run_directory: name.to_owned(),
-        repeat_command: shlex::try_join(words.iter().map(String::as_str))?,
+        repeat_command: runner
+            .format_repeat_command(&scenario_path.to_string_lossy(), shrunk.test.as_deref())?,
     };
     // A line break or a control character would end the comment.
     let comments = [&failure.message, &failure.describe_replays(), &failure.repeat_command]

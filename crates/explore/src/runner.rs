@@ -31,6 +31,8 @@ use crate::schedule::Schedule;
 pub type CommandFactory = fn() -> Command;
 
 pub const OUTPUT_FILE_NAME: &str = "output.log";
+/// What `wildgate run` itself prints, which must not pass for a message of the app.
+pub const RUN_LOG_NAME: &str = "wildgate.log";
 const JUNIT_PLACEHOLDER: &str = "{junit}";
 /// The permits of a run without faults. One that waits for its faults has the same CPU time in a longer time, and takes fewer.
 const RUN_WEIGHT: u32 = 4;
@@ -104,8 +106,8 @@ fn read_text(path: &Path) -> String {
     String::from_utf8_lossy(&std::fs::read(path).unwrap_or_default()).into_owned()
 }
 
-fn quote_output(directory: &Path) -> String {
-    read_text(&directory.join(OUTPUT_FILE_NAME)).lines().tail(QUOTED_LINE_COUNT).join("\n")
+fn quote_output(path: &Path) -> String {
+    read_text(path).lines().tail(QUOTED_LINE_COUNT).join("\n")
 }
 
 /// Of the descendants that have ended.
@@ -168,7 +170,7 @@ impl Runner {
             result.command_exit_code == 0,
             "the command fails without faults, with exit code {}; its output ends with:\n{}",
             result.command_exit_code,
-            quote_output(directory)
+            quote_output(&directory.join(OUTPUT_FILE_NAME))
         );
         self.baseline_duration = result.duration;
         self.baseline_cpu_time = measure_child_cpu_time()? - start_cpu_time;
@@ -219,7 +221,7 @@ impl Runner {
     }
 
     /// The user's command, with `junit_path` for its placeholder and the arguments that select `test`.
-    pub fn build_test_command(&self, junit_path: &Path, test: Option<&str>) -> Vec<OsString> {
+    fn build_test_command(&self, junit_path: &Path, test: Option<&str>) -> Vec<OsString> {
         let replace_junit = |word: &OsString| match word.to_str() {
             Some(text) => text.replace(JUNIT_PLACEHOLDER, &junit_path.to_string_lossy()).into(),
             None => word.clone(),
@@ -232,6 +234,13 @@ impl Runner {
         self.command.iter().map(replace_junit).chain(selection).collect()
     }
 
+    pub fn format_repeat_command(&self, scenario_path: &str, test: Option<&str>) -> Result<String> {
+        let test_command = self.build_test_command(Path::new("tests.xml"), test);
+        let test_words = Vec::from_iter(test_command.iter().map(|word| word.to_string_lossy()));
+        let run_words = ["wildgate", "run", "--scenario", scenario_path, "--fail-on-findings", "--"];
+        Ok(shlex::try_join(run_words.into_iter().chain(test_words.iter().map(AsRef::as_ref)))?)
+    }
+
     fn build_run_command(
         &self,
         schedule: &Schedule,
@@ -240,17 +249,21 @@ impl Runner {
     ) -> Result<Command> {
         let (scenario_path, junit_path) = (directory.join("scenario.toml"), directory.join("tests.xml"));
         std::fs::write(&scenario_path, schedule.format_scenario(&self.scenario)?)?;
-        let output = File::create(directory.join(OUTPUT_FILE_NAME))?;
         // pytest needs no placeholder. An option on its command line takes precedence over this one.
         let mut pytest_options = std::env::var_os("PYTEST_ADDOPTS").unwrap_or_default();
         pytest_options.push(format!(" --junitxml={}", shlex::try_quote(&junit_path.to_string_lossy())?));
         let mut command = (self.create_command)();
         command.arg("run").arg("--scenario").arg(scenario_path).arg("--report-dir").arg(directory);
         command.args(self.port.map(|port| format!("--port={port}")));
-        command.arg("--").args(self.build_test_command(&junit_path, test));
+        command.arg("--repeat-command").arg(self.format_repeat_command("failure-N.toml", test)?);
+        command
+            .args(["--", "sh", "-c", r#"exec "$@" 2>&1"#, "sh"])
+            .args(self.build_test_command(&junit_path, test));
         command.env("PYTEST_ADDOPTS", pytest_options).env_remove("WILDGATE_DATA_DIR");
+        command.stdout(File::create(directory.join(OUTPUT_FILE_NAME))?);
+        command.stderr(File::create(directory.join(RUN_LOG_NAME))?);
         // In a group of its own, a Ctrl-C does not look like a failure of the app.
-        command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output).process_group(0);
+        command.stdin(Stdio::null()).process_group(0);
         Ok(command)
     }
 
@@ -312,7 +325,10 @@ impl Runner {
         hang: Option<String>,
     ) -> Result<(Vec<Failure>, i32)> {
         let Ok(report) = serde_json::from_str::<RunReport>(&read_text(&directory.join("report.json"))) else {
-            bail!("`wildgate run` wrote no report; its output ends with:\n{}", quote_output(directory));
+            bail!(
+                "`wildgate run` wrote no report; its output ends with:\n{}",
+                quote_output(&directory.join(RUN_LOG_NAME))
+            );
         };
         let exit_code = report.command_exit_code;
         let mut failures = match hang {

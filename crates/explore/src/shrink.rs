@@ -40,7 +40,7 @@ impl ShrunkFailure {
     fn new(FailureGroup { group, result, run_count }: FailureGroup) -> Self {
         let is_timeout = group == Group::Timeout;
         Self {
-            status: if is_timeout { FailureStatus::Timeout } else { FailureStatus::NotReplayed },
+            status: if is_timeout { FailureStatus::Timeout } else { FailureStatus::Undecided },
             initial_fault_count: result.schedule.faults.len(),
             group,
             result,
@@ -153,11 +153,18 @@ impl Shrinker<'_> {
         if self.failure.failed_replay_count == 0 {
             return Ok(Some(()));
         }
+        if is_timeout
+            && self.failure.failed_replay_count == self.failure.replay_count
+            && self.failure.result.schedule.is_mild()
+        {
+            self.failure.status = FailureStatus::Undecided;
+        }
         let mut tested = Vec::new();
         while finish_runs!(self.simplify_schedule(&mut tested)) {}
         finish_runs!(self.replay_schedule(FINAL_REPLAY_COUNT - self.failure.replay_count));
-        if is_timeout && finish_runs!(self.is_timeout_caused_by_app()) {
-            self.failure.status = FailureStatus::Reproduced;
+        if is_timeout {
+            let is_defect = finish_runs!(self.is_timeout_caused_by_app());
+            self.failure.status = if is_defect { FailureStatus::Reproduced } else { FailureStatus::Timeout };
         }
         Ok(Some(()))
     }

@@ -23,8 +23,8 @@ pub enum FailureStatus {
     #[strum(to_string = "not reproduced")]
     NotReproduced,
     /// The time limit or `--max-shrinks` was reached first.
-    #[strum(to_string = "not replayed")]
-    NotReplayed,
+    #[strum(to_string = "undecided")]
+    Undecided,
     /// A test has timed out, and the faults' delays or the machine's load may explain that.
     #[strum(to_string = "timeout, not counted")]
     Timeout,
@@ -61,7 +61,7 @@ impl ExploredFailure {
     pub(crate) fn get_verdict(&self) -> Verdict {
         match self.status {
             FailureStatus::Reproduced => Verdict::Failed,
-            FailureStatus::NotReproduced | FailureStatus::NotReplayed => Verdict::Inconclusive,
+            FailureStatus::NotReproduced | FailureStatus::Undecided => Verdict::Inconclusive,
             FailureStatus::Timeout => Verdict::Passed,
         }
     }

@@ -53,6 +53,9 @@ pub struct Arguments {
     /// Print the report as one line of JSON, after the command's own output
     #[arg(long)]
     json: bool,
+    /// For `explore`, whose scenario files are temporary.
+    #[arg(long, hide = true)]
+    repeat_command: Option<String>,
     #[command(flatten)]
     data_dir: DataDirArguments,
     /// The command, which gets WILDGATE_URL and WILDGATE_DATA_DIR
@@ -171,6 +174,7 @@ async fn run_and_audit(
         &FinishedRun {
             data_dir: network.get_data_dir(),
             is_resumed: arguments.is_resumed,
+            repeat_command: arguments.repeat_command.as_deref(),
             report_directory,
             command_exit_code,
             interruption,

@@ -14,7 +14,9 @@ fn render_failure(failure: &ExploredFailure) -> Markup {
         FailureStatus::Reproduced if failure.faults.is_empty() => "It needs no fault.",
         FailureStatus::Reproduced => "",
         FailureStatus::NotReproduced => "It depends on timing, or on the load of the machine.",
-        FailureStatus::NotReplayed => "The search reached --time-limit or --max-shrinks before its replay.",
+        FailureStatus::Undecided => {
+            "The search reached --time-limit or --max-shrinks before it had replayed this enough."
+        }
         FailureStatus::Timeout => "A correct app can time out under these faults, or on a busy machine.",
     };
     let verdict = failure.get_verdict();
