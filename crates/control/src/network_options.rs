@@ -286,6 +286,17 @@ mod tests {
     }
 
     #[test]
+    fn app_suite_resumes_a_network_of_0_4_0_and_one_of_this_release() {
+        let options = NetworkOptions { scenario: Some("app-suite".to_owned()), ..NetworkOptions::default() };
+        let mut stored = options.create_scenario().unwrap();
+        options.check_resume(&stored, Path::new("data"), false).unwrap();
+        stored
+            .faults
+            .retain(|fault| !["save_late", "delay_receipt"].contains(&&*fault.get_type().to_string()));
+        options.check_resume(&stored, Path::new("data"), false).unwrap();
+    }
+
+    #[test]
     fn default_seeds_have_53_bits() {
         let seeds = (0..64).map(|_| choose_default_seed(None).unwrap());
         assert_eq!(seeds.max().unwrap().ilog2() + 1, 53);

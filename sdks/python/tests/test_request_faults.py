@@ -56,9 +56,10 @@ def test_app_suite_loses_and_repeats_nothing(wildgate_fresh_network: Network) ->
     client.submit_records([bet, bet])
     position = client.submit_draw({**bet, "kind": "deal"}, "1", {"type": "shuffle", "size": 2, "count": 1})
     assert client.wait_for_draw(position)["late"]
+    client.submit_records([bet])
     records = list(client.read_records(key="a"))
-    assert [(record["position"], record["data"]) for record in records] == [(0, "Zoë"), (1, "Zoë"), (2, "Zoë")]
-    assert list(itertools.islice(client.follow_records(key="a"), 3)) == records
+    assert [(record["position"], record["data"]) for record in records] == list(enumerate(["Zoë"] * 4))
+    assert list(itertools.islice(client.follow_records(key="a"), 4)) == records
     heights = [entry["height"] for entry in client.read_heights()]
     assert heights == list(range(max(len(heights), 5)))
     assert 0 not in [record["request_count"] for record in wildgate_fresh_network.list_faults()]

@@ -26,6 +26,7 @@ test("app-suite loses and repeats nothing", async () => {
     count: 1,
   });
   assert.ok((await client.waitForDraw(position)).late);
+  await client.submitRecords([bet]);
   const records = await collectItems(client.readRecords(0, { key: "a" }));
   assert.deepEqual(
     records.map(({ kind, data }) => [kind, data]),
@@ -33,9 +34,10 @@ test("app-suite loses and repeats nothing", async () => {
       ["bet", "Zoë"],
       ["bet", "Zoë"],
       ["deal", "Zoë"],
+      ["bet", "Zoë"],
     ],
   );
-  assert.deepEqual(await collectItems(client.followRecords(0, { key: "a" }), 3), records);
+  assert.deepEqual(await collectItems(client.followRecords(0, { key: "a" }), 4), records);
   assert.ok((await network.listFaults()).every((record) => record.request_count !== 0));
 });
 

@@ -275,8 +275,9 @@ async fn app_suite_loses_and_repeats_nothing() {
     let position =
         client.request_draw(create_record("deal"), "1", DrawKind::Shuffle { size: 2 }, 1).await.unwrap();
     assert!(client.wait_for_draw(position, TIMEOUT).await.unwrap().late);
+    client.submit_records(&[create_record("bet")]).await.unwrap();
     let mut stream = client.follow_records(Position(0));
-    for position in 0..3 {
+    for position in 0..4 {
         assert_eq!(stream.read_record().await.unwrap().position, Position(position));
     }
     assert_eq!(client.read_records(Position(0), 100).await.unwrap().len(), 1);

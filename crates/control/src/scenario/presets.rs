@@ -7,7 +7,7 @@ use wildgate_types::{BeaconMode, Behavior};
 
 use super::{MAX_HOSTILE, Scenario};
 use crate::NetworkOptions;
-use crate::fault::{Disk, Effect, Fault, Selector};
+use crate::fault::{Disk, Effect, Fault, FaultType, Selector};
 use crate::input::{Name, TimeSpan, parse_name};
 use crate::seeded::{derive_number, shuffle_items};
 
@@ -37,9 +37,19 @@ impl<'de> Deserialize<'de> for Preset {
 impl Scenario {
     /// Expands `preset` as an earlier release did, if `stored` has that release's faults.
     pub(crate) fn select_stored_preset(&mut self, stored: &Self) {
-        let earlier: Self = toml::from_str(include_str!("presets/app-hostile-0.2.0.toml"))
-            .expect("a test parses every preset");
-        if self.preset == Some(Preset::AppHostile) && stored.faults.ends_with(&earlier.faults) {
+        let earlier = match self.preset {
+            Some(Preset::AppHostile) => toml::from_str(include_str!("presets/app-hostile-0.2.0.toml"))
+                .expect("a test parses every preset"),
+            Some(preset @ Preset::AppSuite) => {
+                let mut scenario = preset.create_scenario(self);
+                scenario.faults.retain(|fault| {
+                    !matches!(fault.get_type(), FaultType::SaveLate | FaultType::DelayReceipt)
+                });
+                scenario
+            }
+            _ => return,
+        };
+        if stored.faults.ends_with(&earlier.faults) {
             (self.preset, self.hostile) = (None, self.hostile.or(earlier.hostile));
             self.faults.extend(earlier.faults);
         }
