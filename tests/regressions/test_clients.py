@@ -447,3 +447,20 @@ def test_paused_coordinator_leaves_fault_in_force(start_cluster):
         assert cluster.write_records().status == 200
     finally:
         coordinator.signal_processes(signal.SIGCONT)
+
+
+def test_client_of_a_network_fails_over_to_a_verifying_gateway(start_network, language):
+    network = start_network("gateways = 3\ntrusted_validator = 0")
+    descriptor = json.loads((network.directory / "network.json").read_text())
+    assert descriptor["gateway_urls"] == [gateway["url"] for gateway in descriptor["gateways"][:2]]
+    network.inject_fault("gateway_crash", gateways=[0])
+    if language == "typescript":
+        source = """
+            const { client } = sdk.Network.attach(argv[0]);
+            await client.submitRecords([JSON.parse(argv[1])]);
+            return (await client.getStatus()).record_count;"""
+        assert run_typescript(source, network.directory, json.dumps(BET)) == 1
+        return
+    with wildgate.Network.attach(network.directory) as attached:
+        attached.client.submit_records([BET])
+        assert attached.client.get_status()["record_count"] == 1

@@ -109,6 +109,9 @@ impl NetworkAddresses {
             control_url: self.get_control_url(index),
         };
         let control_url = self.get_control_url(*machine);
+        let verifying_count =
+            scenario.get_node_count(Role::Gateway) - u16::from(scenario.trusted_validator.is_some());
+        let verifying_gateways = scenario.list_identities(Role::Gateway).take(verifying_count.into());
         NetworkDescriptor {
             format_version: FORMAT_VERSION,
             network_id: self.network_id,
@@ -124,6 +127,7 @@ impl NetworkAddresses {
             control_token: control_token.clone(),
             write_token: self.settings.get_write_token(),
             gateway_url: self.get_node_url(Role::Gateway.to_identity(0), lasting),
+            gateway_urls: verifying_gateways.map(|identity| self.get_node_url(identity, lasting)).collect(),
             gateways: describe_role(Role::Gateway),
             validators: describe_role(Role::Validator),
             operators: describe_role(Role::Operator),

@@ -34,6 +34,9 @@ pub struct NetworkDescriptor {
     pub write_token: Option<String>,
     pub dashboard_url: String,
     pub gateway_url: String,
+    /// Those on which a client may retry: all but one that trusts a validator. Releases up to 0.4.0 wrote none.
+    #[serde(default)]
+    pub gateway_urls: Vec<String>,
     pub gateways: Vec<NodeDescriptor>,
     pub validators: Vec<NodeDescriptor>,
     pub operators: Vec<NodeDescriptor>,

@@ -45,6 +45,10 @@ impl Network {
         data_dir: Option<PathBuf>,
     ) -> Result<Self, Error> {
         let mut client = Client::new(&descriptor.gateway_url)?;
+        // If the first gateway's port is mapped, the other addresses are not reachable either.
+        if descriptor.gateway_urls.contains(&descriptor.gateway_url) {
+            client = client.with_gateway_urls(&descriptor.gateway_urls)?;
+        }
         if let Some(token) = descriptor.write_token.clone().or_else(|| read_variable("WILDGATE_WRITE_TOKEN"))
         {
             client = client.with_token(&token);
@@ -131,7 +135,7 @@ impl Network {
         Self::attach(Path::new(&data_dir))
     }
 
-    /// A client of the first gateway.
+    /// A client of the first gateway, which fails over to the others.
     pub fn get_client(&self) -> &Client {
         &self.client
     }

@@ -26,6 +26,8 @@ export interface NetworkDescriptor {
   control_token: string;
   dashboard_url: string;
   gateway_url: string;
+  /** The gateways that verify what they serve, for a failover. */
+  gateway_urls?: string[];
   write_token?: string | null;
   gateways: NodeDescriptor[];
   validators: (NodeDescriptor & { behaviors: Behavior[] })[];

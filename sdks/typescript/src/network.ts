@@ -68,7 +68,14 @@ export class Network {
 
   private constructor(descriptor: NetworkDescriptor, dataDir?: string, supervisor?: Supervisor) {
     const token = descriptor.write_token ?? process.env.WILDGATE_WRITE_TOKEN;
-    this.client = new Client(descriptor.gateway_url, { token, instanceId: descriptor.instance_id });
+    const urls = descriptor.gateway_urls ?? [];
+    // If the first gateway's port is mapped, the other addresses are not reachable either.
+    const gatewayUrls = urls.includes(descriptor.gateway_url) ? urls : [];
+    this.client = new Client(descriptor.gateway_url, {
+      token,
+      instanceId: descriptor.instance_id,
+      gatewayUrls,
+    });
     this.#control = new ControlClient(descriptor);
     this.#descriptor = descriptor;
     this.#dataDir = dataDir && resolve(dataDir);

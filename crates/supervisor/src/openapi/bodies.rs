@@ -74,6 +74,8 @@ pub(super) struct NetworkDescriptorBody {
     /// For the `Wildgate-Instance` header, which makes any other network answer 421.
     instance_id: String,
     gateway_url: String,
+    /// The gateways on which a client may retry.
+    gateway_urls: Vec<String>,
     /// The bearer token for writes to a gateway; null if they need none.
     write_token: Option<String>,
     dashboard_url: String,

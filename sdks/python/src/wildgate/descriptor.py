@@ -35,6 +35,7 @@ class NetworkDescriptor(TypedDict):
     control_token: str
     dashboard_url: str
     gateway_url: str
+    gateway_urls: NotRequired[list[str]]
     write_token: NotRequired[str | None]
     gateways: list[NodeDescriptor]
     validators: list[ValidatorDescriptor]

@@ -69,7 +69,10 @@ class Network:
         self._initial_descriptor = descriptor
         instance_id = descriptor.get("instance_id")
         write_token = descriptor.get("write_token") or os.environ.get("WILDGATE_WRITE_TOKEN")
-        self.client = Client(descriptor["gateway_url"], token=write_token, instance_id=instance_id)
+        urls = descriptor.get("gateway_urls", [])
+        # If the first gateway's port is mapped, the other addresses are not reachable either.
+        gateway_urls = urls if self._gateway_url in urls else []
+        self.client = Client(self._gateway_url, token=write_token, instance_id=instance_id, gateway_urls=gateway_urls)
         self._control = ControlClient(descriptor)
         self._resources = ExitStack()
 
