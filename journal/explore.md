@@ -1,0 +1,43 @@
+# Searching for an app's bugs
+
+## The problem
+
+A C# backend with six planted bugs met one of them in 2 of 114 runs of the presets. `app-suite` selects only the first request of each
+kind, with fixed short delays, so another seed tries nothing new. A prototype in Python ran `app-suite`, three long schedules and
+random ones, and shrank failures by delta debugging. It needed `--long-delay` and a JUnit path, and blamed a correct suite in 7 of 12 runs on a busy disk.
+
+## Decisions
+
+**One fault per directed schedule.** The prototype's shrinks took 4 to 13 runs and 10 to 247 s, mostly to remove faults. A schedule with one
+fault needs only its kind narrowed. With `per_key` and `once_per_kind`, that one fault still reaches every test of a suite, and `skip`
+moves it to the `N`th write of every kind at once. The price is more schedules: 116 for the roulette example, 62 for an app with three writes.
+The broad ones (about 20) run first, and the families of the others alternate, so the time limit cuts each alike.
+
+**A timeout counts only under one short fault.** Long delays must be on by default, or the tool is not useful without options, and then every
+suite with a timeout fails. These options were weighed:
+
+| Option | Why not, or why |
+|---|---|
+| No long delay by default | It misses the three card game defects that need the app's own timeout. |
+| A control run with an equally long but harmless fault | No fault is harmless for every app: a correct one with bounded retries gives up under any of them. |
+| Whether the test failed before the fault's effect ended | An app that gives up on a draw also fails before the release. |
+| **The failure's message, then replays alone beside a run without faults** | Chosen. It misjudges a deadline whose message has none of the usual words, which the manual states. |
+
+**The output stands in for JUnit.** Without a JUnit file, a failure is the first error line that the passing run lacks. pytest gets its JUnit path
+through `PYTEST_ADDOPTS`. The first version read one log with the messages of `wildgate run` in it, which could match the patterns, so the two are now separate.
+It also took a traceback's `assert ...` source line for the message.
+
+**Concurrency follows the CPU time of the first run.** One network per core, as the prototype had, is wrong in both directions: a run of
+Vitest takes a whole core for 3 s, and then waits for its faults. The first version gave each short schedule a full share, and ran 32 of the roulette's 116
+schedules in 174 s on 3 shared cores. A share that falls with the schedule's expected wait ran 62 in the same time. A share from the observed durations was
+not tried, because an overloaded machine would lengthen them and so start even more runs.
+
+**A child process per run.** `explore` could start networks itself, but then its scenario file would repeat something that was never run.
+An empty run takes 0.2 s.
+
+## New faults
+
+`drop_request`, `save_late`, `delay_receipt`, `truncate_response` and `stall_stream` reuse the two layers of the other request faults.
+`save_late` is a hold with an early answer and two further triggers. `delay_receipt` selects a draw's round twice: before the commit, so that an
+on-demand round cannot escape, and after it, to start the timer. With one selection, a commit slower than the delay would release the round before the receipt.
+A truncated body keeps its `Content-Length`, since a proxy that loses its upstream sends the same.
