@@ -5,14 +5,15 @@ import itertools
 import json
 import random
 import shutil
+import signal
 import struct
 
 import pytest
 
 from harness.conditions import repeat_in_background, require_setup, wait_until
-from harness.copies import assert_launch_is_refused, copy_file, list_files
+from harness.copies import assert_launch_is_refused, copy_file, copy_files, list_files
 from harness.network import Network
-from harness.processes import BINARY, REPOSITORY, run_process
+from harness.processes import BINARY, REPOSITORY, is_stopped, list_process_tree, run_process, send_signal
 from harness.records import build_bet, build_draw
 
 CHECKSUM_BYTES = 32
@@ -58,10 +59,24 @@ class KeyedWriter:
         return dict(self.receipts)
 
 
+def copy_atomically(network, target):
+    """As a file system snapshot does. No check of the copy's content can show that later records are missing."""
+    supervisor_pid = network.descriptor["supervisor_pid"]
+    send_signal([supervisor_pid], signal.SIGSTOP)
+    # A node that a fault has paused must stay paused.
+    node_pids = [pid for pid in list_process_tree(supervisor_pid)[1:] if not is_stopped(pid)]
+    send_signal(node_pids, signal.SIGSTOP)
+    try:
+        copy_files(network, target)
+    finally:
+        send_signal([*node_pids, supervisor_pid], signal.SIGCONT)
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_every_start_has_every_earlier_receipt_or_is_refused(create_network, snapshot_path, seed):
     """The seed selects the faults, the order in which the files are copied, and the file at which the network ends."""
-    generator, (network, copy) = random.Random(seed), map(create_network, ["network", "copy"])
+    generator = random.Random(seed)
+    network, copy, atomic_copy = map(create_network, ["network", "copy", "atomic-copy"])
     network.start_nodes("--scenario", "chaos", "--validators", generator.choice([7, 10]), "--seed", seed)
     writer, stop_network = KeyedWriter(network), [network.kill_nodes, network.stop_nodes][seed % 2]
     with repeat_in_background(writer.write_value, 0.02, thread_count=3):
@@ -69,6 +84,8 @@ def test_every_start_has_every_earlier_receipt_or_is_refused(create_network, sna
         require_setup(any(fault["scheduled_ms"] for fault in network.list_started_faults()), "no fault has started")
         earlier_receipts = writer.wait_for_receipts(generator.randrange(1, 100))
         network.assert_command("snapshot", snapshot_path)
+        copy_atomically(network, atomic_copy)
+        writer.wait_for_receipts(10)
         paths = list_files(network)
         generator.shuffle(paths)
         stop_index = generator.randrange(len(paths) // 2, len(paths))
@@ -83,16 +100,19 @@ def test_every_start_has_every_earlier_receipt_or_is_refused(create_network, sna
     restored.assert_launch("--from", snapshot_path)
     assert_has_receipts(restored, earlier_receipts)
 
-    salvaged = create_network("salvaged")
-    salvage = salvaged.launch_nodes("--from", copy.directory)
-    if salvage.returncode == 0:
-        assert_has_receipts(salvaged, earlier_receipts if "not proven complete" in salvage.stderr else writer.receipts)
-    else:
-        assert "the network cannot recover" in salvage.stderr
-    if (launch := copy.launch_nodes()).returncode == 0:
-        assert_has_receipts(copy, writer.receipts)
-    else:
-        assert "--from" in launch.stderr
+    for source in (copy, atomic_copy):
+        salvaged = create_network(f"{source.directory.name}-salvaged")
+        salvage = salvaged.launch_nodes("--from", source.directory)
+        if salvage.returncode == 0:
+            is_proven = "not proven complete" not in salvage.stderr
+            assert_has_receipts(salvaged, writer.receipts if is_proven else earlier_receipts)
+        else:
+            assert source is copy, salvage.stderr
+            assert "the network cannot recover" in salvage.stderr
+        if (launch := source.launch_nodes()).returncode == 0:
+            assert_has_receipts(source, writer.receipts)
+        else:
+            assert "--from" in launch.stderr
 
     network.assert_launch()
     assert_has_receipts(network, writer.receipts)
