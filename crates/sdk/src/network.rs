@@ -81,6 +81,11 @@ impl Network {
     pub async fn launch(mut options: LaunchOptions) -> Result<Self, Error> {
         let executable = options.executable.get_or_insert_with(get_default_executable).clone();
         let started = wildgate_control::LaunchedNetwork::start(options).await?;
+        if let Some(summary) = started.get_restore_summary()
+            && summary.incompleteness_cause.is_some()
+        {
+            tracing::warn!("{summary}");
+        }
         let attached = Self::attach(started.get_data_dir())?;
         Ok(Self { executable, started: Some(started), ..attached })
     }

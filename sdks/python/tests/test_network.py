@@ -147,6 +147,16 @@ def test_copies_of_a_stopped_network_are_independent(tmp_path: Path) -> None:
             assert [record["data"] for record in copy.client.read_records()] == [0, data]
 
 
+def test_copy_of_a_running_network_starts_with_a_warning(tmp_path: Path) -> None:
+    with Network.start(validators=4, data_dir=tmp_path / "original") as network:
+        network.client.submit_records([{"kind": "bet", "data": 0}])
+        shutil.copytree(network.data_dir, tmp_path / "copy", ignore=shutil.ignore_patterns("*partial"))
+    with pytest.raises(WildgateError, match="wildgate up --from"):
+        Network.attach(tmp_path / "copy")
+    with pytest.warns(RuntimeWarning, match="the first 1 records .* not proven complete"):
+        Network.start(from_dir=tmp_path / "copy").close()
+
+
 def test_network_starts_from_snapshot(tmp_path: Path) -> None:
     with Network.start(validators=4) as network:
         network.client.submit_records([{"kind": "bet", "data": 0}])

@@ -53,7 +53,7 @@ export function readRunningDescriptor(dataDir: string): NetworkDescriptor {
   const [inode, device] = [String(ino), String(dev)];
   if ((descriptor.directory_inode ?? inode) !== inode || (descriptor.directory_device ?? device) !== device)
     throw new WildgateError(
-      `${dataDir} is a copy of a running network's directory; start it with \`wildgate up\``,
+      `${dataDir} is a copy of a running network's directory; restore it with \`wildgate up --from\``,
     );
   return descriptor;
 }

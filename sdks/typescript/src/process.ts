@@ -62,6 +62,10 @@ export class Supervisor {
     child.stderr.setEncoding("utf8").on("data", (text: string) => {
       this.#errorOutput = (this.#errorOutput + text).slice(-MAX_ERROR_OUTPUT_LENGTH);
     });
+    createInterface(child.stderr).on("line", (line) => {
+      if (line.startsWith("warning: "))
+        process.emitWarning(line.slice("warning: ".length), "WildgateWarning");
+    });
     // A test that does not close its network must still exit.
     child.unref();
     for (const pipe of [child.stdin, child.stdout, child.stderr]) (pipe as Socket).unref();

@@ -64,6 +64,20 @@ test("a missing binary names the variable", async (context) => {
   await assert.rejects(Network.start(), /WILDGATE_BINARY/);
 });
 
+test("a copy of a running network starts with a warning", async (context) => {
+  const directory = await mkdtemp(join(tmpdir(), "sdk-test-"));
+  context.after(() => rm(directory, { recursive: true }));
+  const [dataDir, fromDir] = [join(directory, "original"), join(directory, "copy")];
+  await runWithFreshNetwork({ validators: 4, dataDir }, async ({ client }) => {
+    await client.submitRecords([{ kind: "bet", data: 1 }]);
+    await cp(dataDir, fromDir, { recursive: true, filter: (path) => !path.endsWith("partial") });
+  });
+  assert.throws(() => Network.attach(fromDir), /wildgate up --from/);
+  const emitWarning = context.mock.method(process, "emitWarning", () => undefined);
+  await runWithFreshNetwork({ fromDir }, ({ client }) => client.submitRecords([{ kind: "bet", data: 2 }]));
+  assert.match(String(emitWarning.mock.calls[0]?.arguments[0]), /the first 1 records .* not proven complete/);
+});
+
 test("a stopped network can be copied but not attached, and another network at its URL refuses", async (context) => {
   const directory = await mkdtemp(join(tmpdir(), "sdk-test-"));
   context.after(() => rm(directory, { recursive: true }));

@@ -4,12 +4,15 @@ use std::time::Duration;
 
 use serde_json::json;
 use serde_json::value::RawValue;
+use tracing_subscriber::util::SubscriberInitExt as _;
 use wildgate_sdk::{
     Batcher, BeaconMode, Client, DrawKind, DrawRequest, Error, Fault, LaunchOptions, Network, NetworkOptions,
     Position, Record, RecordFilter, Round, WriteIdentity, verify_proof,
 };
 
-use crate::harness::{TIMEOUT, TestNetwork, acquire_permit, get_binary_path, send_signal, wait_for_exit};
+use crate::harness::{
+    TIMEOUT, TestNetwork, acquire_permit, expect_success, get_binary_path, send_signal, wait_for_exit,
+};
 
 async fn start_network() -> Network {
     let network = NetworkOptions { validators: Some(4), ..NetworkOptions::default() };
@@ -216,6 +219,20 @@ async fn a_network_starts_from_the_snapshot_of_a_running_one() {
     let options = LaunchOptions { from_dir: Some(path), executable, ..LaunchOptions::default() };
     let restored = Network::launch(options).await.unwrap();
     assert_eq!(restored.get_client().submit_records(&records).await.unwrap().first_position, Position(1));
+}
+
+#[tokio::test]
+async fn a_copy_of_a_running_network_starts_with_a_warning() {
+    let (network, directory) = (TestNetwork::start(&["--validators", "4"]), tempfile::tempdir().unwrap());
+    let (copy_path, log_path) = (directory.path().join("copy"), directory.path().join("log"));
+    let mut command = std::process::Command::new("cp");
+    expect_success(command.arg("-R").arg(network.get_data_dir()).arg(&copy_path).output().unwrap());
+    let subscriber = tracing_subscriber::fmt().with_writer(std::fs::File::create(&log_path).unwrap());
+    let _guard = subscriber.finish().set_default();
+    let executable = Some(get_binary_path().into());
+    let options = LaunchOptions { from_dir: Some(copy_path), executable, ..LaunchOptions::default() };
+    Network::launch(options).await.unwrap().stop().await.unwrap();
+    assert!(std::fs::read_to_string(log_path).unwrap().contains("not proven complete"));
 }
 
 #[tokio::test]

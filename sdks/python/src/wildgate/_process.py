@@ -6,6 +6,7 @@ import os
 import selectors
 import subprocess
 import tempfile
+import warnings
 import weakref
 from collections.abc import Sequence
 from pathlib import Path
@@ -89,11 +90,17 @@ class Supervisor:
             if not selector.select(min(timeout_s, MAX_START_TIMEOUT_S)):
                 raise TimeoutError(f"the network was not ready within {timeout_s=:g}")
         if line := self._process.stdout.readline():
+            for error_line in self._read_error_output().splitlines():
+                if error_line.startswith("warning: "):
+                    warnings.warn(error_line.removeprefix("warning: "), RuntimeWarning, stacklevel=3)
             return parse_json(line)
         exit_code = self._process.wait()
-        self._error_output.seek(0)
-        output = self._error_output.read().decode(errors="replace").strip()
-        raise WildgateError(f"wildgate up exited with code {exit_code}: {output}")
+        raise WildgateError(f"wildgate up exited with code {exit_code}: {self._read_error_output()}")
+
+    def _read_error_output(self) -> str:
+        """Keeps the file's offset, which the process shares."""
+        descriptor = self._error_output.fileno()
+        return os.pread(descriptor, os.fstat(descriptor).st_size, 0).decode(errors="replace").strip()
 
     def stop(self) -> None:
         """Does nothing in a forked child."""

@@ -61,5 +61,7 @@ def read_running_descriptor(data_dir: Path) -> NetworkDescriptor:
         raise WildgateError(f"the network in {data_dir} is stopped; start it with `wildgate up`")
     inode, device, metadata = descriptor.get("directory_inode"), descriptor.get("directory_device"), data_dir.stat()
     if inode not in (None, str(metadata.st_ino)) or device not in (None, str(metadata.st_dev)):
-        raise WildgateError(f"{data_dir} is a copy of a running network's directory; start it with `wildgate up`")
+        raise WildgateError(
+            f"{data_dir} is a copy of a running network's directory; restore it with `wildgate up --from`"
+        )
     return descriptor
