@@ -22,6 +22,7 @@ from harness.processes import (
 )
 
 pytestmark = pytest.mark.needs("root", "bindfs")
+LEASE_EXPIRY_S = 10
 
 
 @pytest.fixture
@@ -75,6 +76,16 @@ def test_killed_network_resumes_in_one_lock_domain_only(networks):
     results = map_concurrently(Network.launch_nodes, networks)
     assert sorted(result.returncode for result in results) == [0, 1], results
     assert networks[results[0].returncode].read_values() == [0, 1, 2]
+
+
+def test_killed_network_is_no_copy_and_its_lease_expires_once(mount_points, create_network):
+    network, other = (create_network(path / "network") for path in mount_points)
+    network.start_nodes("--validators", 4)
+    network.kill_nodes()
+    assert "it was killed" in other.run_command("status").stderr
+    start_time = time.monotonic()
+    create_network("restored").assert_launch("--from", other.directory)
+    assert time.monotonic() - start_time < 2 * LEASE_EXPIRY_S, "the launcher and the supervisor have each waited"
 
 
 def test_frozen_network_cannot_change_its_successors_logs(stack, networks):

@@ -2,13 +2,14 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use wildgate_node::data_dir::{DataDir, is_present, read_versioned_json};
 use wildgate_node::{AddressBook, NodeAddresses};
 use wildgate_types::{Behavior, Digest, Peer};
 
 use crate::addresses::derive_instance_id;
+use crate::history::MachineHistory;
 use crate::lease::{LeaseState, observe_lease};
 use crate::machine_dir::is_client_dir;
 use crate::role::Role;
@@ -101,11 +102,15 @@ impl NetworkDescriptor {
         let inode = directory.read_inode()?.to_string();
         let is_same_mount = descriptor.directory_inode.as_ref().is_none_or(|stored| *stored == inode)
             && !descriptor.is_from_other_device(&directory)?;
+        if is_same_mount || observe_lease(&directory)? == LeaseState::Renewed {
+            return Ok(descriptor);
+        }
+        let is_copy = MachineHistory::read_from(&directory).and_then(|file| file.is_unclean_copy(&directory));
         ensure!(
-            is_same_mount || observe_lease(&directory)? == LeaseState::Renewed,
-            "{problem}: it is a copy of the directory of a running network; start it with `wildgate up`"
+            !matches!(is_copy, Ok(true)),
+            "{problem}: it is a copy of the directory of a running network; restore it with `wildgate up --from`"
         );
-        Ok(descriptor)
+        bail!("{problem}: it was killed, or it is a copy of a running network's; start it with `wildgate up`")
     }
 
     /// Whether `data_dir`, from which this was read, is a copy that was made before its network had stopped.

@@ -22,6 +22,7 @@ use crate::Timeline;
 use crate::access::AccessOptions;
 use crate::control_client::ControlClient;
 use crate::descriptor::NetworkDescriptor;
+use crate::lease::get_expired_lease;
 use crate::lock::STOP_TIMEOUT;
 use crate::network_options::NetworkOptions;
 use crate::scenario::Scenario;
@@ -57,6 +58,8 @@ pub struct LaunchRequest {
     pub is_temporary: bool,
     /// The absolute path of `LaunchOptions::from_dir`.
     pub source: Option<PathBuf>,
+    /// The content of the lease whose expiry the launcher has waited for.
+    pub expired_lease: Option<Vec<u8>>,
     pub scenario: Scenario,
     pub port: Option<u16>,
     pub access: AccessOptions,
@@ -161,6 +164,7 @@ impl LaunchedNetwork {
             data_dir: data_dir.clone(),
             is_temporary: temporary_dir.is_some(),
             source,
+            expired_lease: get_expired_lease(),
             scenario,
             port: options.network.port,
             access: options.access,

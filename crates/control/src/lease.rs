@@ -76,6 +76,16 @@ pub(crate) fn observe_lease(data_dir: &DataDir) -> Result<LeaseState> {
     Ok(LeaseState::Expired)
 }
 
+/// The content that `observe_lease` has last seen expire. Only a renewal can change it, so it needs no second wait.
+pub(crate) fn get_expired_lease() -> Option<Vec<u8>> {
+    EXPIRED_CONTENT.lock().expect("no holder of the mutex panics").clone()
+}
+
+/// Gives a supervisor its launcher's `get_expired_lease`.
+pub fn set_expired_lease(content: Option<Vec<u8>>) {
+    *EXPIRED_CONTENT.lock().expect("no holder of the mutex panics") = content;
+}
+
 pub(crate) struct Lease {
     path: PathBuf,
     /// `DOMAIN HOLDER `

@@ -23,8 +23,8 @@ use wildgate_node::data_dir::{
 
 use crate::control_client::ControlClient;
 use crate::descriptor::NetworkDescriptor;
-pub use crate::lease::release_lease;
 use crate::lease::{Lease, LeaseState, observe_lease};
+pub use crate::lease::{release_lease, set_expired_lease};
 use crate::machine_dir::{find_local_machine, is_client_dir};
 use crate::open_file::OpenFile;
 use crate::settings::Settings;

@@ -18,7 +18,7 @@ use wildgate_control::history::MachineHistory;
 use wildgate_control::launcher::{
     LaunchRequest, LaunchResponse, LaunchResult, LauncherMessage, NetworkSnapshot,
 };
-use wildgate_control::lock::acquire_lock;
+use wildgate_control::lock::{acquire_lock, set_expired_lease};
 use wildgate_control::plan::{FaultPlan, READY_TIMEOUT};
 use wildgate_control::settings::Settings;
 use wildgate_control::signals::{SIGNAL_GRACE_PERIOD, StopSignals};
@@ -174,6 +174,7 @@ async fn prepare_supervisor(
     }
     let data_dir = &request.data_dir.enter_directory()?;
     switch_to_network_owner(data_dir)?;
+    set_expired_lease(request.expired_lease.clone());
     let lock = acquire_lock(data_dir).await?;
     remove_interrupted_restore(data_dir)?;
     let restore_summary = request

@@ -100,7 +100,10 @@ fn copy_of_a_running_directory_does_not_control_the_original() {
     for arguments in
         [&["status"][..], &["heal"], &["fault", "pause", "--validators", "0"], &["submit"], &["tail"]]
     {
-        expect_failure(copy.run_command(arguments), "it is a copy");
+        expect_failure(
+            copy.run_command(arguments),
+            "it is a copy of the directory of a running network; restore it with `wildgate up --from`",
+        );
     }
     copy.run_successfully(&["down"]);
     expect_failure(copy.run_command(&["up", "--detach"]), "cannot be proven complete");
