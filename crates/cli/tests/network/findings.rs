@@ -355,9 +355,7 @@ fn own_tools_have_no_finding() {
         &["--fail-on-findings"],
     );
     let mut command = std::process::Command::new("sh");
-    command
-        .args(["-c", script, env!("CARGO_BIN_EXE_wildgate")])
-        .env("WILDGATE_DATA_DIR", run.network.get_data_dir());
+    command.args(["-c", script, get_binary_path()]).env("WILDGATE_DATA_DIR", run.network.get_data_dir());
     expect_success(command.env("WILDGATE_URL", run.network.read_descriptor().gateway_url).output().unwrap());
     assert_eq!(summarize_findings(&run.finish().report), json!([]));
 }
