@@ -6,6 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Entry, Event, FORMAT_VERSION};
 
+const LENGTH_BYTES: usize = 4;
+
 #[derive(Debug, thiserror::Error)]
 #[error("line {line_number}: {reason}")]
 pub struct TraceError {
@@ -14,9 +16,20 @@ pub struct TraceError {
 }
 
 impl Entry {
-    /// Appends the Borsh encoding, which is self-delimiting.
+    /// Appends the length of the Borsh encoding in 4 bytes, and that encoding, which starts with `time_us`.
     pub fn encode_binary(&self, output: &mut Vec<u8>) {
+        let start = output.len();
+        output.extend_from_slice(&[0; LENGTH_BYTES]);
         BorshSerialize::serialize(self, output).expect("a Vec accepts every write");
+        let length = (output.len() - start - LENGTH_BYTES) as u32;
+        output[start..start + LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+    }
+
+    /// `bytes` is one result of `encode_binary`.
+    // Otherwise Borsh is instantiated in the caller's crate, which may be built without optimization.
+    #[inline(never)]
+    pub fn decode_binary(bytes: &[u8]) -> io::Result<Self> {
+        Self::try_from_slice(bytes.get(LENGTH_BYTES..).unwrap_or_default())
     }
 
     /// Appends one line of `trace.jsonl`, with its line break.
@@ -26,10 +39,18 @@ impl Entry {
     }
 }
 
-/// `bytes` has the results of `Entry::encode_binary`. The iterator ends after an error.
+/// The size and the `time_us` of the first result of `Entry::encode_binary` in `bytes`; `None` if that is incomplete.
+pub fn peek_entry(bytes: &[u8]) -> Option<(usize, u64)> {
+    let (length, rest) = bytes.split_first_chunk::<LENGTH_BYTES>()?;
+    let encoding = rest.get(..u32::from_le_bytes(*length) as usize)?;
+    Some((LENGTH_BYTES + encoding.len(), u64::from_le_bytes(*encoding.first_chunk()?)))
+}
+
+/// `bytes` has the results of `Entry::encode_binary`. The iterator ends after an incomplete one.
 pub fn decode_entries(mut bytes: &[u8]) -> impl Iterator<Item = io::Result<Entry>> {
     std::iter::from_fn(move || {
-        (!bytes.is_empty()).then(|| Entry::deserialize(&mut bytes).inspect_err(|_| bytes = &[]))
+        let byte_count = peek_entry(bytes).map_or(bytes.len(), |(byte_count, _)| byte_count);
+        bytes.split_off(..byte_count).filter(|entry| !entry.is_empty()).map(Entry::decode_binary)
     })
 }
 

@@ -9,11 +9,14 @@ use wildgate_node::tracer::get_monotonic_time_us;
 use wildgate_trace::{Entry, Event, FaultId, GapCause, Node};
 
 use super::machine::TracePage;
-use super::source::{TraceSource, delay_entry};
+use super::source::{EncodedEntry, TraceSource};
 use super::store::TraceStore;
 
 /// A smaller change of the wall clock gets no entry.
 const MAX_CLOCK_ERROR_MS: u64 = 50;
+/// The checker takes about this many entries at once, while they are in the processor's cache.
+const BATCH_ENTRY_COUNT: usize = 16;
+const STORE_BUFFER_BYTES: usize = 64 << 10;
 
 pub(super) struct MachinePage {
     pub machine: usize,
@@ -35,7 +38,7 @@ pub(crate) struct CollectedTrace {
     /// By machine.
     pub(super) sources: Vec<TraceSource>,
     /// The entries after `watermark_us`.
-    pending: Vec<Entry>,
+    pending: Vec<EncodedEntry>,
     pub(super) watermark_us: u64,
     pub(super) store: TraceStore,
     /// By gateway: whether its machine is silent.
@@ -50,10 +53,29 @@ pub(crate) struct CollectedTrace {
     pub(super) finding_count: u64,
 }
 
+fn encode_event(time_us: u64, node: Node, event: Event) -> EncodedEntry {
+    let mut bytes = Vec::new();
+    Entry { time_us, clock_error_us: 0, node, event }.encode_binary(&mut bytes);
+    EncodedEntry { time_us, clock_error_us: 0, machine: None, bytes: bytes.into() }
+}
+
+/// A gateway that another machine has adopted never ends the gaps of its former process on `machine`. Such a gap
+/// becomes a loss, whose end is returned.
+fn end_former_gap(entry: &mut Entry, machine: usize, layout: &MachineLayout) -> Option<Entry> {
+    let (Node::Gateway(index), Event::GapStart { cause: cause @ (GapCause::Crash | GapCause::Pause), .. }) =
+        (entry.node, &mut entry.event)
+    else {
+        return None;
+    };
+    layout.gateway_machines.get(usize::from(index)).filter(|owner| **owner != machine)?;
+    *cause = GapCause::LostEntries;
+    Some(Entry { event: Event::GapEnd { cause: GapCause::LostEntries }, ..*entry })
+}
+
 impl CollectedTrace {
     pub(super) fn new(checker: Checker, store: TraceStore, machine_count: usize) -> Self {
         Self {
-            sources: std::iter::repeat_with(TraceSource::default).take(machine_count).collect(),
+            sources: (0..machine_count).map(TraceSource::new).collect(),
             checker,
             pending: Vec::new(),
             watermark_us: 0,
@@ -85,7 +107,7 @@ impl CollectedTrace {
 
     /// An entry before the watermark moves there.
     pub fn add_event(&mut self, time_us: u64, node: Node, event: Event) {
-        self.pending.push(Entry { time_us: time_us.max(self.watermark_us), clock_error_us: 0, node, event });
+        self.pending.push(encode_event(time_us.max(self.watermark_us), node, event));
     }
 
     fn start_gap(&mut self, node: Node, cause: GapCause, start_us: u64) {
@@ -97,10 +119,7 @@ impl CollectedTrace {
         for MachinePage { machine, page, round_trip_us } in pages {
             self.other_finding_count = self.other_finding_count.max(page.other_finding_count);
             let (first_index, start_us) = (self.pending.len(), self.sources[machine].watermark_us);
-            let is_lost = self.sources[machine].add_page(&page, round_trip_us, &mut self.pending);
-            if layout.is_silent.len() > 1 {
-                self.end_former_gaps(first_index, machine, layout);
-            }
+            let is_lost = self.sources[machine].add_page(page, round_trip_us, &mut self.pending);
             if is_lost {
                 let end_us = self.pending.get(first_index).map_or(start_us, |entry| entry.time_us);
                 self.start_gap(Node::Supervisor, GapCause::LostEntries, start_us);
@@ -116,25 +135,13 @@ impl CollectedTrace {
             let time_us =
                 self.pending.iter().map(|entry| entry.time_us).min().unwrap_or(0).max(self.watermark_us);
             let event = Event::Clock { unix_ms: offset_ms + time_us / 1_000 };
-            self.pending.insert(0, Entry { time_us, clock_error_us: 0, node: Node::Supervisor, event });
+            self.pending.insert(0, encode_event(time_us, Node::Supervisor, event));
         }
         let sources = self.sources.iter().zip(&layout.is_silent).filter(|(_, is_silent)| !**is_silent);
-        self.consume_entries(sources.map(|(source, _)| source.watermark_us).min().unwrap_or_default());
-    }
-
-    /// A gateway that another machine has adopted never ends the gaps of its former process. They become losses.
-    fn end_former_gaps(&mut self, first_index: usize, machine: usize, layout: &MachineLayout) {
-        let mut ends = Vec::new();
-        for entry in &mut self.pending[first_index..] {
-            if let (Node::Gateway(index), Event::GapStart { cause, .. }) = (entry.node, &mut entry.event)
-                && matches!(cause, GapCause::Crash | GapCause::Pause)
-                && layout.gateway_machines.get(usize::from(index)) != Some(&machine)
-            {
-                *cause = GapCause::LostEntries;
-                ends.push(Entry { event: Event::GapEnd { cause: GapCause::LostEntries }, ..*entry });
-            }
-        }
-        self.pending.append(&mut ends);
+        self.consume_entries(
+            sources.map(|(source, _)| source.watermark_us).min().unwrap_or_default(),
+            layout,
+        );
     }
 
     /// A silent machine may still deliver its entries. If it has lost them, its gateway's next process says so.
@@ -153,23 +160,46 @@ impl CollectedTrace {
         }
     }
 
-    fn consume_entries(&mut self, watermark_us: u64) {
+    fn consume_entries(&mut self, watermark_us: u64, layout: &MachineLayout) {
+        let mut pending = std::mem::take(&mut self.pending);
         // The sort is stable, and precedes the delay, so late entries keep their order.
-        self.pending.sort_by_key(|entry| entry.time_us);
+        pending.sort_by_key(|entry| entry.time_us);
         let previous_us = self.watermark_us;
         self.watermark_us = watermark_us.max(previous_us);
-        let entry_count = self.pending.partition_point(|entry| entry.time_us <= self.watermark_us);
-        let mut bytes = Vec::new();
-        for mut entry in self.pending.drain(..entry_count) {
-            delay_entry(&mut entry, previous_us);
-            entry.encode_binary(&mut bytes);
-            if let Event::Selection { fault } = entry.event {
-                *self.selection_counts.entry(fault).or_default() += 1;
+        let entry_count = pending.partition_point(|entry| entry.time_us <= self.watermark_us);
+        let mut output = Vec::new();
+        for (index, mut encoded) in pending.drain(..entry_count).enumerate() {
+            encoded.delay_until(previous_us);
+            if index % BATCH_ENTRY_COUNT == 0 {
+                self.checker.advance_watermark(encoded.time_us.saturating_sub(1));
             }
-            self.checker.push_entry(entry);
+            let mut entry = Entry::decode_binary(&encoded.bytes).unwrap_or_else(|_| {
+                // It is from a machine with another release.
+                let event = Event::GapStart { cause: GapCause::LostEntries, age_us: 0 };
+                Entry { time_us: 0, clock_error_us: 0, node: Node::Supervisor, event }
+            });
+            (entry.time_us, entry.clock_error_us) = (encoded.time_us, encoded.clock_error_us);
+            let gap_end = encoded.machine.and_then(|machine| end_former_gap(&mut entry, machine, layout));
+            self.consume_entry(entry, &mut output);
+            if let Some(gap_end) = gap_end {
+                self.consume_entry(gap_end, &mut output);
+            }
         }
         self.checker.advance_watermark(self.watermark_us);
-        self.pending.shrink_to(2 * entry_count);
-        self.store.append_bytes(&bytes);
+        self.store.append_bytes(&output);
+        pending.shrink_to(2 * entry_count);
+        self.pending = pending;
+    }
+
+    fn consume_entry(&mut self, entry: Entry, output: &mut Vec<u8>) {
+        entry.encode_binary(output);
+        if output.len() >= STORE_BUFFER_BYTES {
+            self.store.append_bytes(output);
+            output.clear();
+        }
+        if let Event::Selection { fault } = entry.event {
+            *self.selection_counts.entry(fault).or_default() += 1;
+        }
+        self.checker.push_entry(entry);
     }
 }

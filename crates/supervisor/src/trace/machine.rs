@@ -211,9 +211,14 @@ impl MachineTrace {
             other_finding_count: other_counts.map(|(_, count)| *count).max().unwrap_or_default(),
             bytes: Vec::new(),
         };
-        let mut chunks = state.chunks.range((offset - state.first_offset) as usize..);
+        let mut chunks = state.chunks.range_mut((offset - state.first_offset) as usize..);
         while let Some(chunk) = chunks.next() {
-            page.bytes.extend_from_slice(&chunk.bytes);
+            if self.is_spread || !page.bytes.is_empty() {
+                page.bytes.extend_from_slice(&chunk.bytes);
+            } else {
+                page.bytes = std::mem::take(&mut chunk.bytes);
+                state.byte_count -= page.bytes.len();
+            }
             page.next_offset += 1;
             if page.bytes.len() >= PAGE_BYTES && chunks.len() > 0 {
                 page.watermark_us = chunk.watermark_us;

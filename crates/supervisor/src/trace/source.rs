@@ -2,7 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use wildgate_trace::{Entry, decode_entries};
+use axum::body::Bytes;
+use wildgate_trace::peek_entry;
 
 use super::machine::TracePage;
 
@@ -31,6 +32,7 @@ impl ClockSample {
 
 #[derive(Default)]
 pub(super) struct TraceSource {
+    machine: usize,
     pub instance_id: u64,
     pub offset: u64,
     /// On the local clock: the machine has no further entry before it.
@@ -41,29 +43,47 @@ pub(super) struct TraceSource {
     clock: Option<ClockSample>,
 }
 
-/// Moves `entry` to `min_time_us` if it is earlier, and adds the difference to its error.
-pub(super) fn delay_entry(entry: &mut Entry, min_time_us: u64) {
-    let delay_us = min_time_us.saturating_sub(entry.time_us);
-    entry.time_us += delay_us;
-    entry.clock_error_us = entry.clock_error_us.saturating_add(delay_us.try_into().unwrap_or(u32::MAX));
+/// An entry is decoded only when the checker takes it, so that a backlog needs no allocations and stays compact.
+pub(super) struct EncodedEntry {
+    /// This and `clock_error_us` replace those in `bytes`.
+    pub time_us: u64,
+    pub clock_error_us: u32,
+    /// `None` for an entry of the coordinator itself.
+    pub machine: Option<usize>,
+    pub bytes: Bytes,
+}
+
+impl EncodedEntry {
+    /// Moves the entry to `min_time_us` if it is earlier, and adds the difference to its error.
+    pub fn delay_until(&mut self, min_time_us: u64) {
+        let delay_us = min_time_us.saturating_sub(self.time_us);
+        self.time_us += delay_us;
+        self.clock_error_us = self.clock_error_us.saturating_add(delay_us.try_into().unwrap_or(u32::MAX));
+    }
 }
 
 impl TraceSource {
+    pub fn new(machine: usize) -> Self {
+        Self { machine, ..Self::default() }
+    }
+
     /// Appends the entries of `page` to `output`, on the local clock. `round_trip_us` is `None` for the local machine.
     /// Returns whether entries before or in `page` are lost.
     pub fn add_page(
         &mut self,
-        page: &TracePage,
+        page: TracePage,
         round_trip_us: Option<RangeInclusive<u64>>,
-        output: &mut Vec<Entry>,
+        output: &mut Vec<EncodedEntry>,
     ) -> bool {
         if page.instance_id != self.instance_id {
             (self.instance_id, self.offset, self.clock) = (page.instance_id, 0, None);
         }
-        let (first_index, mut is_lost) = (output.len(), page.offset != self.offset);
-        output.extend(
-            decode_entries(&page.bytes).filter_map(|entry| entry.inspect_err(|_| is_lost = true).ok()),
-        );
+        let (first_index, mut bytes) = (output.len(), Bytes::from(page.bytes));
+        while let Some((byte_count, time_us)) = peek_entry(&bytes) {
+            let (machine, bytes) = (Some(self.machine), bytes.split_to(byte_count));
+            output.push(EncodedEntry { time_us, clock_error_us: 0, machine, bytes });
+        }
+        let is_lost = page.offset != self.offset || !bytes.is_empty();
         self.offset = page.next_offset;
         let Some((send_us, receive_us)) = round_trip_us.map(RangeInclusive::into_inner) else {
             self.watermark_us = page.watermark_us;
@@ -79,7 +99,7 @@ impl TraceSource {
         for entry in &mut output[first_index..] {
             let (time_us, error_us) = clock.convert_time(entry.time_us);
             (entry.time_us, entry.clock_error_us) = (time_us, error_us.try_into().unwrap_or(u32::MAX));
-            delay_entry(entry, min_time_us);
+            entry.delay_until(min_time_us);
             self.last_time_us = self.last_time_us.max(entry.time_us);
         }
         self.watermark_us = match page.watermark_us == page.now_us {
@@ -94,7 +114,7 @@ impl TraceSource {
 mod tests {
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
-    use wildgate_trace::{Event, Node};
+    use wildgate_trace::{Entry, Event, Node};
 
     use super::*;
 
@@ -123,7 +143,7 @@ mod tests {
                 };
                 Entry { time_us, clock_error_us: 0, node: Node::Gateway(0), event: Event::AppExit }
                     .encode_binary(&mut page.bytes);
-                assert!(!source.add_page(&page, Some(send_us..=receive_us), &mut entries), "seed={seed}");
+                assert!(!source.add_page(page, Some(send_us..=receive_us), &mut entries), "seed={seed}");
                 let entry = entries.last().unwrap();
                 assert!(
                     entry.time_us.abs_diff(true_us) <= u64::from(entry.clock_error_us) + 1,
@@ -142,7 +162,7 @@ mod tests {
         {
             let page =
                 TracePage { instance_id, offset, next_offset: offset + 1, bytes, ..TracePage::default() };
-            assert_eq!(source.add_page(&page, None, &mut Vec::new()), expected, "offset={offset}");
+            assert_eq!(source.add_page(page, None, &mut Vec::new()), expected, "offset={offset}");
         }
     }
 }
