@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -103,31 +104,29 @@ impl ProcessTrace {
     }
 }
 
-fn append_event(output: &mut Vec<u8>, node: Node, event: Event) {
-    Entry { time_us: get_monotonic_time_us(), clock_error_us: 0, node, event }.encode_binary(output);
+fn append_event(output: &mut Vec<u8>, node: Node, time_us: u64, event: Event) {
+    Entry { time_us, clock_error_us: 0, node, event }.encode_binary(output);
 }
 
-fn start_gap(output: &mut Vec<u8>, node: Node, cause: GapCause, start_us: u64) {
-    append_event(
-        output,
-        node,
-        Event::GapStart { cause, age_us: get_monotonic_time_us().saturating_sub(start_us) },
-    );
+/// The gap is known at the end of `times_us`.
+fn start_gap(output: &mut Vec<u8>, node: Node, cause: GapCause, times_us: Range<u64>) {
+    let age_us = times_us.end.saturating_sub(times_us.start);
+    append_event(output, node, times_us.end, Event::GapStart { cause, age_us });
 }
 
-fn append_loss(output: &mut Vec<u8>, node: Node, start_us: u64) {
-    start_gap(output, node, GapCause::LostEntries, start_us);
-    append_event(output, node, Event::GapEnd { cause: GapCause::LostEntries });
+fn append_loss(output: &mut Vec<u8>, node: Node, times_us: Range<u64>) {
+    start_gap(output, node, GapCause::LostEntries, times_us.clone());
+    append_event(output, node, times_us.end, Event::GapEnd { cause: GapCause::LostEntries });
 }
 
 impl NodeBuffer {
-    /// Returns the last heartbeat.
-    fn drain_entries(&mut self, node: Node, previous_drain_us: u64, output: &mut Vec<u8>) -> Option<u64> {
+    /// `times_us` starts at the previous drain. Returns the last heartbeat.
+    fn drain_entries(&mut self, node: Node, times_us: Range<u64>, output: &mut Vec<u8>) -> Option<u64> {
         self.reader.take_bytes(output);
         let header = self.reader.buffer.get_header();
         let dropped_count = header.dropped_count.load(Ordering::Relaxed);
         if std::mem::replace(&mut self.dropped_count, dropped_count) != dropped_count {
-            append_loss(output, node, previous_drain_us);
+            append_loss(output, node, times_us);
         }
         Some(header.heartbeat_us.load(Ordering::Relaxed)).filter(|time_us| *time_us > 0)
     }
@@ -152,9 +151,10 @@ impl MachineTrace {
         let is_first_process = !state.crash_heights.contains_key(&identity);
         if is_first_process && has_predecessor && self.is_spread {
             // The gateway's last entries were lost with its machine, or stay on the one that it was adopted from.
-            append_loss(&mut state.pending, convert_identity(identity), state.drain_time_us);
+            let (node, now_us) = (convert_identity(identity), get_monotonic_time_us());
+            append_loss(&mut state.pending, node, state.drain_time_us..now_us);
             for cause in [GapCause::Crash, GapCause::Pause] {
-                append_event(&mut state.pending, convert_identity(identity), Event::GapEnd { cause });
+                append_event(&mut state.pending, node, now_us, Event::GapEnd { cause });
             }
         }
         state.buffers.insert(identity, NodeBuffer { reader, dropped_count: 0, is_paused: false });
@@ -175,11 +175,15 @@ impl MachineTrace {
         let previous_us = std::mem::replace(&mut state.drain_time_us, watermark_us);
         for (identity, buffer) in &mut state.buffers {
             let (node, output) = (convert_identity(*identity), &mut state.pending);
-            let Some(heartbeat_us) = buffer.drain_entries(node, previous_us, output) else { continue };
+            let Some(heartbeat_us) = buffer.drain_entries(node, previous_us..watermark_us, output) else {
+                continue;
+            };
             let is_paused = heartbeat_us + HEARTBEAT_TIMEOUT_US < watermark_us;
             match (std::mem::replace(&mut buffer.is_paused, is_paused), is_paused) {
-                (false, true) => start_gap(output, node, GapCause::Pause, heartbeat_us),
-                (true, false) => append_event(output, node, Event::GapEnd { cause: GapCause::Pause }),
+                (false, true) => start_gap(output, node, GapCause::Pause, heartbeat_us..watermark_us),
+                (true, false) => {
+                    append_event(output, node, watermark_us, Event::GapEnd { cause: GapCause::Pause })
+                }
                 _ => {}
             }
         }
@@ -245,9 +249,12 @@ impl Drop for ProcessTrace {
     fn drop(&mut self) {
         let (state, node) = (&mut *self.machine.state.lock(), convert_identity(self.identity));
         let Some(mut buffer) = state.buffers.remove(&self.identity) else { return };
+        let now_us = get_monotonic_time_us();
         // A gateway without a heartbeat has not ended the gap of its predecessor.
-        if let Some(heartbeat_us) = buffer.drain_entries(node, state.drain_time_us, &mut state.pending) {
-            start_gap(&mut state.pending, node, GapCause::Crash, heartbeat_us);
+        if let Some(heartbeat_us) =
+            buffer.drain_entries(node, state.drain_time_us..now_us, &mut state.pending)
+        {
+            start_gap(&mut state.pending, node, GapCause::Crash, heartbeat_us..now_us);
             let traced_height = buffer.reader.buffer.get_header().traced_height.load(Ordering::Relaxed);
             state.crash_heights.insert(self.identity, Some(Height(traced_height)));
         }
