@@ -7,3 +7,4 @@
   The result was the same with and without the [reverted fetch at a gateway's start](rolled-back-gateway-leaves-draw-pending.md).
 - **Open:** It was found just before the release of 0.4.0, and no fix was tried.
 - **Test:** `test_missed_draws_delay_writes_after_reboot` is expected to fail.
+- **Closed:** The observer is deleted, and the test passes. A gateway now fetches only the draws that commit once it is readable, and that fetch no longer counts as a reader, for which it would fetch the whole log.

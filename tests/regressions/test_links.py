@@ -94,7 +94,6 @@ def test_backlog_persists_near_uplink_capacity(stack, create_cluster):
     assert cluster.measure_write(5) < 5, "the backlog persists"
 
 
-@pytest.mark.open_bug("the ready gateway gave no receipt", is_intermittent=True)
 def test_missed_draws_delay_writes_after_reboot(create_cluster):
     """The machine of gateway 2 is off during 300 batches, each with a draw and 100 kB of random data."""
 

@@ -73,7 +73,10 @@ impl PayloadStore {
     ) -> anyhow::Result<Arc<DecodedBatch>> {
         let payload = match self.log.read_payload(height, batch_index) {
             Some(payload) => payload,
-            None => self.fetch_payload(height, batch_index).await?,
+            None => {
+                *self.last_miss_time.lock() = Some(Instant::now());
+                self.fetch_payload(height, batch_index).await?
+            }
         };
         Ok(Arc::new(DecodedBatch::from_verified_payload(header, &payload)))
     }
@@ -84,8 +87,8 @@ impl PayloadStore {
         locks.entry(height).or_default().clone()
     }
 
-    async fn fetch_payload(&self, height: Height, batch_index: usize) -> anyhow::Result<Blob> {
-        *self.last_miss_time.lock() = Some(Instant::now());
+    /// Unlike `load_batch`, it does not make the gateway fetch the rest of the log for a reader.
+    pub async fn fetch_payload(&self, height: Height, batch_index: usize) -> anyhow::Result<Blob> {
         let _guard = self.get_fetch_lock(height).lock_owned().await;
         if let Some(payload) = self.log.read_payload(height, batch_index) {
             return Ok(payload);

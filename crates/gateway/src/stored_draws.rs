@@ -9,16 +9,22 @@ use wildgate_types::{Height, History, Round};
 
 use crate::identity::list_draw_rounds;
 use crate::local_log::LocalLog;
+use crate::maintenance::FULL_COPY_COUNT;
 use crate::state::Gateway;
 
 /// Watching the status would wake a thread at each commit.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The blocks that one call of `set_batch_rounds` covers.
 const MAX_LOADED_BLOCK_COUNT: usize = 256;
+/// Divided by the square of the number of writers: the blocks that `fetch_new_draws` fetches in one `POLL_INTERVAL`.
+const FETCH_COUNT_SCALE: usize = 1_000;
 
 /// Scans the log, newest block first, at the start and whenever the client asks for it.
 pub(crate) async fn request_stored_rounds(gateway: Arc<Gateway>) {
     tokio::spawn(supply_batch_rounds(gateway.clone()));
+    if gateway.producer.0 >= FULL_COPY_COUNT {
+        tokio::spawn(fetch_new_draws(gateway.clone()));
+    }
     loop {
         let rescan_count = gateway.client.get_status().round_rescan_count;
         for height in (1..=gateway.chain_index.get_committed_height().0).rev().map(Height) {
@@ -32,6 +38,31 @@ pub(crate) async fn request_stored_rounds(gateway: Arc<Gateway>) {
         }
         while gateway.client.get_status().round_rescan_count == rescan_count {
             tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+/// A gateway without a full copy fetches the latest blocks with draws, which requests their rounds. Those draws then
+/// become ready even if their writers stop. It leaves out the blocks from before it was readable.
+async fn fetch_new_draws(gateway: Arc<Gateway>) {
+    while gateway.chain_index.read_readiness().check_readable().is_err() {
+        tokio::time::sleep(POLL_INTERVAL / 10).await;
+    }
+    let writer_count = gateway.chain_index.get_committee().get_genesis().writers.len();
+    let mut height = gateway.chain_index.get_committed_height();
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let last_height = std::mem::replace(&mut height, gateway.chain_index.get_committed_height());
+        let find_draws = |height| {
+            let block = gateway.log.read_block(height)?;
+            let batch_index = block.list_headers().position(|header| header.draw_count > 0)?;
+            Some((height, batch_index))
+        };
+        let batches = (last_height.0 + 1..=height.0).rev().map(Height).filter_map(find_draws);
+        for (height, batch_index) in batches.take(FETCH_COUNT_SCALE.div_ceil(writer_count.pow(2))) {
+            if let Err(error) = gateway.payloads.fetch_payload(height, batch_index).await {
+                tracing::debug!("cannot fetch the draws at height {height}: {error:#}");
+            }
         }
     }
 }
