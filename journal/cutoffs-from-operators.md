@@ -52,6 +52,9 @@ The first design had a model of one draw. Writing it against the existing tests 
 Storing all rounds up to the current one at each start looked simpler than storing single rounds. But after a reboot the operators start before the gateway asks, so the rounds of the downtime
 would flag its draws. The range is stored at the first request for an old round, which also bounds the fsyncs of a backlog to one.
 
+The estimate was 1,750 lines removed and 500 added. The source shrank by only about 480 lines, because the stored times, the file and the imports were not in it.
+The gain is in the rules: no heights, anchors, acknowledgements or waits remain, and one file replaces three.
+
 ### A wrong guess: only signed rounds matter
 
 We assumed that a round which nobody has requested is secret, even while two operators drift an hour ahead. That is true, and it keeps the invariant. But
@@ -63,6 +66,45 @@ signature shows that it drifts too. That state is in memory and ends with the dr
 
 `cutoff_invariant.rs` runs the production operator, collector and ledger under seeded crashes, power losses, wipes, pauses, disk errors, stalls, drifts, leaks, clock steps, and delays of up to 3 s.
 A value counts as known once two operators have called their signer. The simulator checks the same on whole networks, as `fair_draws`.
+
+| Faults, in 500 seeds each | Draws on a known value, all late | Timely draws | Of those, late |
+|---|---|---|---|
+| All | 3,131, of which 339 were saved over 1 s before their due time | 1,919 | 376 |
+| A hostile operator that answers 0, clocks within 0.5 s, and all losses | 3,582 | 2,227 | 226 |
+| Crashes, pauses and disk errors of the operators | 5,364 | 8,557 | 0 |
+| An operator that answers with the highest round | 7,974 | 10,532 | 0 |
+
+A draw counts as timely if its writer was running and its round was at least 1 s away. The first two rows have a fault about every second, so their last column is no rate for real networks.
+
+Each part was then removed by itself:
+
+| Without | Result |
+|---|---|
+| The write before the signature | A known draw is not late, first in seed 17 |
+| The second answer | The same, in seed 0 |
+| The signed rounds in an answer | The same, in seed 0. The simulator also reports `fair_draws`, in 18 seeds. |
+| The copy after a lost file | The same, in seed 18 |
+| The offset of a new boot | The same, in seed 23 |
+| The clock margin | The same, with the hostile operator, in seed 36 |
+| The age | 385 of the 8,557 timely draws of the outages are late |
+
+On real processes, `test_delayed_operator_answer_clears_late_flag` and `test_deleted_operator_files_clear_late_flag` fail with 0.4.0 and pass now.
+
+### Latency
+
+Each run had 60 draws on 4 validators and 3 cores of a busy machine, alternating with 0.4.0. That was a release build and the new code a development build, so the runs show only that no
+wait was added. No draw was late. The figures are the median and the maximum, in ms.
+
+| From | Release | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| Periodic: the round's due time to the outcome | 0.4.0 | 156, 182 | 164, 201 | 180, 189 |
+| | New | 170, 186 | 154, 180 | 162, 194 |
+| Periodic: the request to the outcome | 0.4.0 | 3,720, 5,143 | 3,732, 5,131 | 3,685, 5,148 |
+| | New | 3,651, 5,053 | 3,669, 5,094 | 3,653, 5,071 |
+| On demand: the request to the outcome | 0.4.0 | 173, 708 | 158, 252 | 200, 296 |
+| | New | 167, 304 | 120, 226 | 188, 234 |
+
+One run of each under the `hostile` preset, with 7 validators and its 30 s outage, gave 9,478 and 33,077 ms from the request to the outcome with 0.4.0, and 9,499 and 33,106 ms now. No draw was late.
 
 ## Limits
 

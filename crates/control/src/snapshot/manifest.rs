@@ -47,7 +47,7 @@ pub struct SnapshotManifest {
     pub node_files: Vec<NodeFiles>,
 }
 
-/// All files of the operators on the machine of `settings`, and the clock readings of its gateways.
+/// All files of the operators on the machine of `settings`, and the commit times of its gateways.
 pub fn read_node_files(data_dir: &DataDir, settings: &Settings) -> Result<Vec<NodeFiles>> {
     let read_files = |node: Peer| {
         let (directory, mut files) = (data_dir.get_node_dir(node), BTreeMap::new());
