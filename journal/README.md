@@ -37,6 +37,8 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 
 ## Storage and recovery
 
+- [snapshots](snapshots.md): Why a launch no longer repairs copies, and how a directory is told from its copy
+- [lock-domains](lock-domains.md): When a free lock proves nothing
 - [erasure-or-replication](erasure-or-replication.md): Erasure coding against full replication, and the number of data shards
 - [erasure-engine](erasure-engine.md): The erasure coder's memory and speed
 - [validator-recovery](validator-recovery.md): Repair and reads beside voting
@@ -44,6 +46,7 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 
 ## Beacon and draws
 
+- [cutoffs-from-operators](cutoffs-from-operators.md): The `late` flag from the operators' own logs
 - [backlog-pace](backlog-pace.md): Draining a beacon backlog as fast as idle CPU time allows
 - [beacon-load](beacon-load.md): Keeping backlogs, floods and each round's checks off the voting path
 - [late-flag](late-flag.md): The clock margin, and a leader's choice after the loss of a gateway
@@ -54,6 +57,8 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 
 ## Gateway and HTTP
 
+- [write-lease](write-lease.md): One set of idempotency keys for all gateways
+- [sdk-failover](sdk-failover.md): When a client changes its gateway, and how it still reads its own writes
 - [gateway-overload](gateway-overload.md): Recovering from a retry storm, and memory over long runs
 - [gateway-per-record](gateway-per-record.md): The floor under the default load, a JSON scanner, and the tail at 50,000 writes/s
 - [gateway-per-request](gateway-per-request.md): The cost of one write request
@@ -69,6 +74,7 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 
 ## Processes and machines
 
+- [controller](controller.md): One controller with epochs, in place of merged plans
 - [process-supervision](process-supervision.md): How processes start, and why they are certain to stop
 - [launch-time](launch-time.md): From launch to the first saved record
 - [network-identity](network-identity.md): How a command reaches its own network and no other
@@ -79,6 +85,9 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 
 ## Testing an app
 
+- [trace-checker](trace-checker.md): Findings as a pure function of a trace, proven or suspected
+- [trace-recording](trace-recording.md): Recording and collecting that trace
+- [explore](explore.md): Searching for an app's bugs, and when a timeout counts
 - [equal-requests](equal-requests.md): Correct and defective apps that send the same requests
 - [live-findings](live-findings.md): Findings from a running network, which other traffic neither hides nor invents
 - [request-faults-and-findings](request-faults-and-findings.md): Faults that select requests, and findings about the app
