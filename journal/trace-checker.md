@@ -40,6 +40,8 @@ The checker sorts entries by time up to a watermark, and expires state at entry 
   That tolerance then proved a duplicate for another player's record just before a crash, so the copy must also be saved after the loss.
 - A pause of any gateway left every late bet suspected. Once the pause ends, its requests are in the trace, so they are now joined to their bets instead.
 - A crash's gap lasted until the gateway had read its log. Without a quorum that is never, although the gateway answers 503 and sees each retry. The gap now hides requests only until the first one.
+- On a real network the supervisor took 404 MiB after 14 s at 200,000 records a second. The model's writes have one record, so it had not shown that each draw kept its whole batch for a minute.
+  A draw now keeps only its own record, and beyond 8,192 draws a ready one is kept only for the writes that may need it. The peak is 60 MiB over 36 s at 100,000 records a second, in a debug build.
 
 ## Side by side
 
@@ -65,11 +67,12 @@ The machine had a load average of 70 to 130, so the figures are upper bounds.
 | foldhash in place of streaming XXH3 for identities, and no look at a scope's ready draws for a later bet; not measured apart | 0.094 to 0.119 | |
 | Batches of 32 entries, and saved records indexed only after a loss; not measured apart | 0.084 to 0.095 | 0.063 to 0.064 |
 
-The test's process peaks at 88 MB. What remains is mostly cache misses and `malloc`. The goal of 0.06 cores for the checker and the recording together is missed.
-So is that of 3,500 lines: `crates/findings` has about 3,900, and the format, the recording, the collection and the commands about 3,100 more.
+The test's process peaked at 88 MB before that change to the draws. What remains is mostly cache misses and `malloc`. The goal of 0.06 cores for the checker and the recording together is missed.
+So is that of 3,500 lines: `crates/findings` has about 4,000, and the format, the recording, the collection and the commands about 3,100 more.
 
-Memory is bounded by time, not by counts: open requests, refused writes for 60 s, ready draws for 60 s, reads for 35 to 120 s, and the last 65,536 to 131,072 saved records. It grows with unresolved
+Memory is bounded by time, not by counts: open requests, refused writes for 60 s, ready draws for 60 s (under load, 1 s beyond the oldest unsaved write or outage), reads for 35 to 120 s, and the last 65,536 to 131,072 saved records. It grows with unresolved
 writes and findings, and by 16 bytes for each draw's id. Under load, a copy that precedes its original's loss by over a second is forgotten, unless a gateway is paused. Such a copy could only be suspected.
+Likewise, a late bet passes among over 8,192 draws if it waits for over a second after its draw is ready, in a gateway that is busy but not paused.
 
 ## The verdicts that were false or missing
 

@@ -39,6 +39,19 @@ test("findings of one name form a group, which stays open and survives a look at
   assert.deepEqual(errors, []);
 });
 
+test("suspected findings form their own group, with their open fact", async () => {
+  const section = page.getByRole("region", { name: "Findings about the app" });
+  await fetch(`${network.readDescriptor().gateway_url}/v1/records?key=table/2`);
+  await section.getByText("1 suspected finding").click();
+  assert.match(await section.innerText(), /1 finding[^]*table\/2[^]*The trace does not show whether/);
+  const suspected = await network.listSuspectedFindings({ key: "table/*" });
+  assert.deepEqual(
+    suspected.map(({ name, key, requests }) => [name, key, requests.length]),
+    [["abandoned_write", "table/2", 4]],
+  );
+  assert.deepEqual(errors, []);
+});
+
 test("the failed writes are a lower bound once a gateway was down", async () => {
   await findFigure(page, "Failed writes").getByText("2", { exact: true }).waitFor();
   await network.startFault({ type: "gateway_crash", gateways: [0] });

@@ -17,6 +17,18 @@ def test_findings_are_listed_by_key(wildgate_network: Network) -> None:
     assert wildgate_network.list_findings("findings/1") == []
 
 
+def test_suspected_findings_have_their_open_fact(wildgate_network: Network) -> None:
+    client, key = wildgate_network.client, "findings/late draw"
+    round_number = client.get_status()["next_draw_round"]
+    client.submit_draw(
+        {"kind": "spin", "key": key, "data": {}}, "1", {"type": "shuffle", "size": 5, "count": 1}, round=round_number
+    )
+    (finding,) = wildgate_network.list_suspected_findings(key)
+    assert (finding["name"], len(finding["requests"])) == ("needless_allow_late", 2)
+    assert "earlier attempt" in str(finding["open_fact"])
+    assert wildgate_network.list_findings(key) == []
+
+
 def test_separate_calls_on_one_connection_are_no_retry_storm(wildgate_network: Network) -> None:
     key = "findings/spectators"
     client = Client(wildgate_network.read_descriptor()["gateway_url"], timeout_s=0.02)
