@@ -60,6 +60,23 @@ Wrong guesses and dead ends:
   futures let the command line drop to level 1; it is part of the four rows above, and saved about 5%. It was not kept, because
   anyone who then turned LTO on by environment would silently get a slow binary.
 
+## Wall time on many cores
+
+The figures above are CPU time. On 32 cores, 0.4.0 took 279 s, of which the last 154 s were the binary's crate on one thread. The boxed futures were
+therefore right after all: they save no CPU time, but move each role into its own crate, where they compile in parallel. The boxing function must not be inlined.
+The twelve large crates at the end of the graph also got 16 codegen units, with LTO between the units of one crate.
+
+| Clean `cargo build --release` | Wall (s) | The binary's crate (s) |
+|---|---|---|
+| 0.4.0 | 279 | 154 |
+| With both changes | 117 | 27 |
+
+Each is one build beside other builds, and the first had more of them, so the ratio of 42% is approximate. The two changes were not timed separately.
+The remaining chain is `syn`, `ark-ff`, `wildgate-types`, `wildgate-findings`, `wildgate-node`, `wildgate-supervisor` and the binary.
+
+More codegen units were expected to cost run time, as they had without LTO. They did not. In five runs of both binaries at once on 4 cores, with 31 validators
+at 10,000 records/s, the CPU time per block changed by -0.6 to +0.4%, and the gateway's by -2.4 to +0.6%.
+
 ## A static binary
 
 | Option | Assessment |
