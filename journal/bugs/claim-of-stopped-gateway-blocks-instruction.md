@@ -1,4 +1,4 @@
-# Open: a stopped gateway's claim blocks its instruction
+# A stopped gateway's claim blocks its instruction
 
 **Found by:** a model developer, by reading. The test shows it on real processes.
 
@@ -24,3 +24,6 @@ slow claimant would be ordinary.
 
 **Tests:** `test_claim_of_stopped_gateway_blocks_instruction`, which is expected to fail, and
 `test_paused_claimant_forces_second_draw`, which refutes the attempt.
+
+**Closed:** A [lease fence](../write-lease.md) voids the stopped gateway's header without its restart, so claims are deleted. The tests are now
+`test_stopped_holder_does_not_block_instruction` and `test_paused_writer_forces_second_draw`.

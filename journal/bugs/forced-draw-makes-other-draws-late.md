@@ -17,3 +17,5 @@ the 1.5 s of a commit twice.
 **Cost:** In such a network, periodic draws wait 1.5 s longer on average.
 
 **Tests:** `test_forced_draw_makes_other_draws_late` and `test_next_draw_round_leaves_time_for_claim`.
+
+[The write lease](../write-lease.md) has since replaced claims, and the tests of claims alone are deleted.

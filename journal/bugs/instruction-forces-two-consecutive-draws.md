@@ -15,3 +15,5 @@ instruction until that gateway restarts or the instruction is repeated. No forma
 
 **Tests:** `test_instruction_forces_two_consecutive_draws` and
 `the_first_claim_holds_until_its_use_its_writers_fence_or_a_new_instruction_once_it_is_overdue`.
+
+[The write lease](../write-lease.md) has since replaced claims, and the tests of claims alone are deleted.

@@ -10,3 +10,4 @@
   [The next start detects that](mixed-index-saves-retry-twice.md). So does a lookup, unless the other file has a key of the same bucket at that offset, which has no test.
 - **Cost:** One read of 64 bytes per retry, and one with an `fstat` per update. After an overwrite, writes get 503 for at least 1 s.
 - **Tests:** `lookup_in_an_overwritten_file_is_an_error_and_not_a_miss`, `update_of_an_overwritten_file_fails_and_keeps_its_keys`, `test_extended_index_is_reopened_without_retry`.
+- **Closed:** Version 5 of the file has a salt, so a lookup detects any entry of another file: `lookup_never_misses_a_key_whose_entry_another_index_has_overwritten`.

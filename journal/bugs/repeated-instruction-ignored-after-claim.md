@@ -13,3 +13,5 @@ ordinary, and a later one was forced.
 
 **Tests:** `test_repeated_instruction_ignored_after_claim` and
 `the_first_claim_holds_until_its_use_its_writers_fence_or_a_new_instruction_once_it_is_overdue`.
+
+[The write lease](../write-lease.md) has since replaced claims, and the tests of claims alone are deleted.

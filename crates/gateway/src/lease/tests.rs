@@ -27,7 +27,7 @@ use crate::write_table::{Admission, NewWrite, WriteTable, convert_write_error};
 
 const KEY_SEED: u64 = 1;
 const GATEWAY_COUNT: u16 = 3;
-const SEED_COUNT: u64 = 24;
+const SEED_COUNT: u64 = 96;
 const STEP_COUNT: usize = 500;
 
 /// The validators, with a hostile leader.
@@ -150,7 +150,8 @@ impl GatewayProcess {
                 &NodeKeys::derive_from_seed(KEY_SEED, Peer::Producer(id)),
             ),
             nonce: ByteArray(rng.random()),
-            block_interval: Duration::from_millis(10),
+            // With the longer one, writes are still in the queue when the lease is revoked.
+            block_interval: Duration::from_millis(if rng.random() { 10 } else { 600 }),
             takes_lease: rng.random_bool(0.3),
             commit_times: Vec::new(),
         };
