@@ -1,9 +1,11 @@
 """An acknowledged change of faults is never lost, and a minority of the machines acknowledges none."""
 
+import contextlib
 import json
 import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -267,3 +269,46 @@ def test_count_survives_loss_of_controller(start_cluster):
     controller.kill_processes()
     statuses += [cluster.call_node("/v1/records", index=index).status for index in (1, 0, 1)]
     assert statuses == [503] * 3 + [200] * 2
+
+
+def test_directories_without_plan_files_keep_their_hostile_validators_and_first_starts(start_cluster):
+    """As release 0.4.0 has left them: only one machine has heard of the hostile validator."""
+    cluster = start_cluster(4, validator_count=4)
+    *kept_machines, replaced = cluster.machines
+    cluster.save_values(["confirmed"])
+    cluster.require_command("down")
+    paths = [machine.directory / "history.json" for machine in cluster.machines]
+    histories = [json.loads(path.read_text()) for path in paths]
+    histories[2]["lasting"]["past_behaviors"] = {"1": ["censor"]}
+    for machine, path, history in zip(cluster.machines, paths, histories, strict=True):
+        machine.kill_processes()
+        history["first_incarnations"] = {index: other["incarnation"] for index, other in enumerate(histories)}
+        history["lasting"] |= {"reservations": {"0": {"sequence": 2, "faults": []}}, "last_fault_id": 9}
+        path.write_text(json.dumps(history | {"format_version": 2, "lacks_lasting_state": False, "replacements": {}}))
+        for plan_path in machine.directory.glob("plan-*.bin"):
+            plan_path.unlink()
+    cluster.install_fresh_copy(replaced)
+    cluster.start_machines([replaced, *kept_machines])
+    cluster.wait_for_ready()
+    assert [json.loads(path.read_text())["is_replacement"] for path in paths] == [False, False, False, True]
+    assert [node["past_behaviors"] for node in cluster.get_state()["validators"]] == [[], ["censor"], [], []]
+    assert cluster.read_values() == ["confirmed"]
+
+
+def test_gateways_share_no_counter_file(start_network):
+    """A stopped gateway would keep its lock on that file."""
+    network = start_network("gateways = 2")
+    network.inject_fault("refuse_read", per_key=True, count=1)
+
+    def list_memory_files(index):
+        assert network.call_node("/v1/records?key=a", index=index).status == 503
+        inodes = set()
+        for path in Path(f"/proc/{network.get_pid(index=index)}/fd").iterdir():
+            # A connection may close meanwhile.
+            with contextlib.suppress(FileNotFoundError):
+                inodes.update([path.stat().st_ino] if "memfd:" in str(path.readlink()) else [])
+        return inodes
+
+    first_files, second_files = map(list_memory_files, range(2))
+    assert first_files
+    assert first_files.isdisjoint(second_files)
