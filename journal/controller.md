@@ -64,7 +64,25 @@ It cannot find a missing witness for a sole validator host, because it never rep
 
 ## Measurements
 
-MEASUREMENTS
+All machines were loopback hosts on 4 cores of a host whose other cores were overloaded, in single runs. The new code was a development build
+(`opt-level = 1`, with debug assertions) and 0.4.0 a release build, so the comparison is rough and favors 0.4.0. Above 40 machines, only 5 had nodes: the others were extra
+gateway hosts in `settings.json`, which get every heartbeat and plan but report no status.
+
+| | 40, 0.4.0 | 40, now | 250, 0.4.0 | 250, now | 1,000, now |
+|---|---|---|---|---|---|
+| Launch until ready | 2.3 s | 1.9 s | 15.2 s | 6.9 s | 117 s, of which 112 s to start the supervisors |
+| Controller's CPU time while idle | 16 ms/s | 61 ms/s | 69 ms/s | 146 ms/s | 120 ms/s |
+| Start of a fault, median of 5 | 112 ms | 46 ms | 718 ms | 371 ms | not measured |
+| Controller's CPU time per command | 33 ms | 15 ms | 184 ms | 120 ms | |
+| A command after SIGKILL of the controller | 0.11 s | 0.10 s | 1.0 s | 0.84 s | |
+
+The idle cost no longer grows above 100 machines, but it is higher below: a small network has two heartbeats a second instead of one, and the controller also collects each machine's
+trace, on new connections. A profile at 40 machines showed nothing but those requests. The trace's rate was limited to 200 machines a second before the run with 1,000.
+That launch needed one election. A fault then started there, but four commands did not finish before the run's time limit, about 35 s later. The 1,000 supervisors
+shared 4 cores and one disk, and whether that explains it is not known.
+
+On one machine with 16 validators, three alternating runs gave 380, 435 and 489 ms for `up` with 0.4.0, and 491, 487 and 401 ms now. The start and the end of a fault together
+took 8.7, 10.9 and 13.7 ms with 0.4.0, and 7.5, 9.2 and 9.0 ms now.
 
 ## Limits
 
