@@ -79,7 +79,8 @@ gateway hosts in `settings.json`, which get every heartbeat and plan but report 
 The idle cost no longer grows above 100 machines, but it is higher below: a small network has two heartbeats a second instead of one, and the controller also collects each machine's
 trace, on new connections. A profile at 40 machines showed nothing but those requests. The trace's rate was limited to 200 machines a second before the run with 1,000.
 That launch needed one election. A fault then started there, but four commands did not finish before the run's time limit, about 35 s later. The 1,000 supervisors
-shared 4 cores and one disk, and whether that explains it is not known.
+shared 4 cores and one disk, and whether that explains it is not known. An earlier attempt also reached its limit during a command, and a later one, on a busier host,
+had not started all supervisors after 215 s.
 
 On one machine with 16 validators, three alternating runs gave 380, 435 and 489 ms for `up` with 0.4.0, and 491, 487 and 401 ms now. The start and the end of a fault together
 took 8.7, 10.9 and 13.7 ms with 0.4.0, and 7.5, 9.2 and 9.0 ms now.
