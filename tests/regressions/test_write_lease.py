@@ -99,6 +99,33 @@ def test_forwarded_draw_on_a_due_round_is_refused_unless_it_is_a_retry(start_net
     assert (response.status, response.body["code"]) == (422, "round_due")
 
 
+def test_replaced_holder_does_not_refuse_the_retry_of_a_saved_draw(start_network):
+    """The retry waits in gateway 0's socket, and is admitted before that has verified its successor's fence."""
+    network = start_network('gateways = 2\nbeacon_period = "1s"')
+    network.save_records(key="before")
+    with open_connection(network.get_url()) as connection:
+        with pause_gateway(network, 0):
+            network.save_records(key="takeover", index=1)
+            record = build_draw("hand", network.get_status(index=1)["next_draw_round"] + 2)
+            receipt = network.save_records([record], "hand", index=1)
+            draw = network.get_draw(receipt["first_position"], wait_s=30, index=1)
+            require_setup(draw["status"] == "ready", "the draw's round is not due")
+            headers = network.build_headers("write_token") | {"Idempotency-Key": "hand"}
+            connection.request("POST", "/v1/records", json.dumps({"records": [record]}), headers)
+        response = connection.getresponse()
+        assert response.status == 503 or json.load(response) == receipt
+    assert network.save_records([record], "hand") == receipt
+
+
+def test_receipt_in_a_forwarded_refusal_is_readable(start_network):
+    """Gateway 7 verifies other writers' commits up to 0.3 s late. To repeat a draw, an SDK reads this record."""
+    network = start_network("gateways = 8")
+    for key in map(str, range(10)):
+        receipt = network.save_records([build_bet(key)], key)
+        assert network.write_records(key=key, index=7).body["receipt"] == receipt
+        assert network.get_status(index=7)["record_count"] > receipt["first_position"]
+
+
 @pytest.mark.parametrize("gateway_count", [2, 3])
 def test_paused_holder_is_replaced_and_forwards_its_waiting_writes(start_network, gateway_count):
     """With three gateways, the standby is down too."""

@@ -325,6 +325,14 @@ impl Client {
         self.queue.wakeup.notify_one();
     }
 
+    /// Gets a receipt without records only if no other writer had ended the tenure `generation` before this call.
+    pub fn confirm_lease(&self, generation: u64) -> Result<SharedReceipt, WriteError> {
+        let (reply, receipt) = SharedReceipt::create_channel();
+        self.queue.writes.lock().push_lease_confirmation(generation, reply)?;
+        self.queue.wakeup.notify_one();
+        Ok(receipt)
+    }
+
     /// Gets the commit of `height`, which another writer has verified, without the usual deferral and polling interval.
     pub fn request_commit(&self, height: Height) {
         let mut writes = self.queue.writes.lock();

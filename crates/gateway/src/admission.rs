@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use parking_lot::Mutex;
 use wildgate_api::Problem;
 use wildgate_client::{Client, LeaseState, WriteError};
-use wildgate_node::get_unix_time_ms;
+use wildgate_node::{RECEIPT_TIMEOUT, get_unix_time_ms};
 use wildgate_payload::{Record, RecordError, Request, parse_request_body};
 use wildgate_server::ChainIndex;
 use wildgate_types::{FormatVersion, ProducerId, Round};
@@ -129,6 +129,25 @@ impl WriteAdmitter {
     pub fn describe_missing_lease(&self) -> Problem {
         let readiness_problem = self.chain_index.read_readiness().check_ready().err();
         readiness_problem.unwrap_or_else(|| convert_write_error(WriteError::LeaseNotHeld))
+    }
+
+    /// The generation in which this gateway holds the write lease, if another gateway can have taken that unnoticed.
+    pub fn get_revocable_generation(&self) -> Option<u64> {
+        self.router.as_ref()?;
+        let LeaseState::Own { generation } = self.client.get_status().lease else { return None };
+        Some(generation)
+    }
+
+    /// Fails with 503 unless a new batch of the tenure `generation` is committed. It must precede an answer that a key is
+    /// not saved, because the index of a holder that was paused or cut off lacks its successor's keys.
+    pub async fn confirm_lease(&self, generation: u64) -> Result<(), Problem> {
+        let receipt = self.client.confirm_lease(generation).map_err(convert_write_error)?;
+        match tokio::time::timeout(RECEIPT_TIMEOUT, receipt.wait_for_receipt()).await {
+            Ok(Some(_)) => Ok(()),
+            _ => Err(Problem::create_unavailable(
+                "this gateway could not confirm that it holds the write lease",
+            )),
+        }
     }
 
     /// Whether this gateway would now admit the rounds of the draws in `write`.

@@ -23,7 +23,9 @@ use wildgate_types::limits::MAX_REQUEST_BYTES;
 use crate::admission::ParsedWrite;
 use crate::request_faults::{AttemptFaults, LossWindow};
 use crate::state::Gateway;
-use crate::write_table::{Admission, SavedWrite, create_overload, create_unknown_outcome};
+use crate::write_table::{
+    Admission, SavedWrite, create_overload, create_unknown_outcome, implies_unsaved_key,
+};
 use crate::write_trace::TracedWrite;
 
 /// The request bodies that are being received or parsed, in total.
@@ -58,19 +60,25 @@ pub(crate) async fn post_records(
     let records = received.as_ref().map_or(&[][..], |received| &received.write.request.records);
     let key = parse_idempotency_key(&parts.headers).ok().flatten();
     let mut traced = gateway.write_tracer.start_write(&gateway.chain_index, &parts, key, records);
+    let lease_generation = key.and_then(|_| gateway.writes.get_revocable_generation());
     let acceptance = match received {
         Ok(received) => admit_write(&gateway, &parts.headers, received, traced.connection).await,
         Err(problem) => Err(problem),
     };
     // It shares the connection's read buffer, and the wait can be long.
     drop(parts);
-    let result = match acceptance {
+    let mut result = match acceptance {
         Ok(Acceptance::Admitted(admission, faults)) => {
             wait_for_response(&gateway, &mut traced, admission, faults, start_time).await
         }
         Ok(Acceptance::Forged(receipt)) => Ok(Json(receipt).into_response()),
         Err(problem) => Err(problem),
     };
+    if let Some(generation) = lease_generation
+        && result.as_ref().is_err_and(implies_unsaved_key)
+    {
+        result = Box::pin(gateway.writes.confirm_lease(generation)).await.and(result);
+    }
     traced.end_write(result.as_ref().err()).await;
     result
 }

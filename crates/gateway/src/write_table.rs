@@ -277,6 +277,11 @@ impl TableState {
     }
 }
 
+/// Whether `problem` tells the app that no request with its key is saved.
+pub(crate) fn implies_unsaved_key(problem: &Problem) -> bool {
+    problem.status == 422 && problem.receipt.is_none()
+}
+
 pub(crate) fn create_unknown_outcome(cause: impl std::fmt::Display) -> Problem {
     Problem::new(StatusCode::GATEWAY_TIMEOUT, format!("{cause}; retry with the same Idempotency-Key"))
 }

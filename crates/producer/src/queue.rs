@@ -22,7 +22,7 @@ const TARGET_PAYLOAD_BYTES: usize = MIB;
 const MAX_BATCH_BYTES: usize = 4 * MIB;
 
 pub(crate) struct QueuedWrite<Reply> {
-    /// It has no records if the write only advances a round or forces a draw.
+    /// It has no records if the write only advances a round, forces a draw or confirms the lease.
     pub request: Request,
     pub instruction: Option<Box<ForcedOutcome>>,
     pub reply: Reply,
@@ -193,6 +193,12 @@ impl<Reply> WriteQueue<Reply> {
             return Err(WriteError::ForcedOutcomeSize { byte_count });
         }
         self.push_control_write(Some(Box::new(instruction)), reply)
+    }
+
+    /// `reply` gets a receipt without records if the tenure `generation` outlasts this call.
+    pub fn push_lease_confirmation(&mut self, generation: u64, reply: Reply) -> Result<(), WriteError> {
+        self.check_lease(generation)?;
+        self.push_control_write(None, reply)
     }
 
     fn push_control_write(

@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use wildgate_api::Problem;
+use wildgate_api::{Problem, Receipt};
 use wildgate_client::LeaseState;
 use wildgate_payload::Record;
 use wildgate_server::require_control_token;
@@ -22,7 +22,7 @@ use wildgate_types::{Height, ProducerId};
 
 use crate::admission::{ParsedWrite, WriteAdmitter};
 use crate::identity::ShortHash;
-use crate::write_table::{Admission, SavedWrite};
+use crate::write_table::{Admission, SavedWrite, implies_unsaved_key};
 
 pub(super) const STATUS_PATH: &str = "/internal/lease";
 /// Takes a `ForwardedBatch` in Borsh. The response has one JSON line per write, `[INDEX, ForwardOutcome]`, as each is decided.
@@ -69,6 +69,21 @@ pub(super) enum ForwardOutcome {
     Failed(Problem),
 }
 
+impl ForwardOutcome {
+    fn implies_unsaved_key(&self) -> bool {
+        matches!(self, Self::NewKey) || matches!(self, Self::Failed(problem) if implies_unsaved_key(problem))
+    }
+
+    /// The receipt that the app gets, also in the refusal of a reused key.
+    pub fn get_receipt(&self) -> Option<Receipt> {
+        match self {
+            Self::Saved(saved) => Some(saved.receipt),
+            Self::Failed(problem) => problem.receipt,
+            Self::KnownKey | Self::NewKey => None,
+        }
+    }
+}
+
 pub(crate) fn build_router(admitter: Arc<WriteAdmitter>, control_token: Option<&str>) -> Router {
     let Some(control_token) = control_token else { return Router::new() };
     let router = Router::new()
@@ -95,8 +110,11 @@ async fn post_writes(State(admitter): State<Arc<WriteAdmitter>>, body: Bytes) ->
             .await
             .expect("the runtime outlives its requests")?
     };
-    let admit_write = |(index, (mode, write)): (usize, _)| {
+    let admit_write = |(index, (mode, write)): (usize, (_, ParsedWrite))| {
+        let has_key = write.identity.is_some() && mode != ForwardMode::LookUp;
+        let lease_generation = admitter.get_revocable_generation().filter(|_| has_key);
         let admission = admit_forwarded_write(&admitter, mode, write);
+        let admitter = admitter.clone();
         async move {
             let outcome = match admission {
                 Ok(admission) => admission
@@ -105,6 +123,12 @@ async fn post_writes(State(admitter): State<Arc<WriteAdmitter>>, body: Bytes) ->
                     .map_or_else(ForwardOutcome::Failed, ForwardOutcome::Saved),
                 Err(outcome) => outcome,
             };
+            if let Some(generation) = lease_generation
+                && outcome.implies_unsaved_key()
+                && let Err(problem) = Box::pin(admitter.confirm_lease(generation)).await
+            {
+                return (index, ForwardOutcome::Failed(problem));
+            }
             (index, outcome)
         }
     };

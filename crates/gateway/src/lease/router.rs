@@ -284,16 +284,16 @@ async fn run_attempt(admitter: &WriteAdmitter, write: &ParsedWrite) -> Result<At
     };
     let outcome = link.forward_write(forwarded, permit).await;
     drop(demand);
-    match (outcome, closed_round) {
-        (Some(ForwardOutcome::Saved(saved)), _) => {
-            // This gateway's reads must include every record that it has confirmed.
-            let is_readable = || admitter.chain_index.get_committed_height() >= saved.receipt.height;
-            if !is_readable() {
-                admitter.client.request_commit(saved.receipt.height);
-                while !admitter.chain_index.wait_until(is_readable, RECEIPT_TIMEOUT).await {}
-            }
-            Ok(AttemptResult::Decided(Ok(saved)))
+    if let Some(receipt) = outcome.as_ref().and_then(ForwardOutcome::get_receipt) {
+        // This gateway's reads must include every record that it has confirmed.
+        let is_readable = || admitter.chain_index.get_committed_height() >= receipt.height;
+        if !is_readable() {
+            admitter.client.request_commit(receipt.height);
+            while !admitter.chain_index.wait_until(is_readable, RECEIPT_TIMEOUT).await {}
         }
+    }
+    match (outcome, closed_round) {
+        (Some(ForwardOutcome::Saved(saved)), _) => Ok(AttemptResult::Decided(Ok(saved))),
         (Some(ForwardOutcome::NewKey), Some(error)) => Err(convert_write_error(error)),
         (Some(ForwardOutcome::Failed(problem)), _) if problem.status != 504 => match problem.status {
             // A gateway that is ready takes the lease if this lasts.
