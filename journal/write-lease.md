@@ -104,3 +104,18 @@ It is a right answer, and the history check keeps those requests on their gatewa
 
 A wrong guess: the first test for the stopped claimant also crashed the validators, to drop the claimant's draw. That dropped the claim too, so
 the test passed on 0.4.0. It now runs with and without that crash.
+
+## The review
+
+The invariant covers saves, and the review found two wrong answers beside it. Both were found by reading, and their tests failed at the first run.
+
+**A refusal is a read of the index.** A holder that was paused or cut off lacks its successor's keys until it has verified the fence. Its saves are safe, since they are never
+committed, but it answered the retry of a saved draw with 422 `round_due`, which means "never saved". An app would then draw again. The SDKs were not affected, because they resend with `allow_late`.
+
+| Option | Assessment |
+|---|---|
+| Trust the lease for a time after the last own commit | The answer would depend on a clock, and a successor does not wait for any expiry. |
+| Confirm the lease inside the router, and forward the write if that fails | The app would get its receipt at once. But the admission would return no error, and request faults would take the refused draw for an admitted one. |
+| **Confirm it before the response, and otherwise answer 503** | Chosen. An empty batch of the same tenure is committed only if no fence precedes it. It costs such a refusal one commit, and only with several gateways. |
+
+**A 422 can carry a receipt.** A gateway waited for its own reads only after a forwarded 200. After `idempotency_key_reused` it could lack the receipt's record, which `submit_draw` reads next.
