@@ -109,7 +109,11 @@ pub fn list_aimed_faults(profile: &Profile) -> Vec<FaultFields> {
         };
     let event_count = if profile.stream_count > 0 { profile.count_writes_per_key() } else { 0 };
     let select_write = |skip| json!({"per_key": true, "once_per_kind": true, "skip": skip});
+    let crash_numbers = [profile.write_count.div_ceil(2), 1, profile.write_count].into_iter().unique();
+    let create_crash =
+        |number| create_fault([&json!({"type": "gateway_crash", "at_write": number, "duration": "300ms"})]);
     let families = [
+        crash_numbers.filter(|_| profile.write_count > 0).map(create_crash).collect(),
         aim_actions(&list_write_actions()[..6], count_per_key(false), select_write),
         aim_actions(&list_draw_actions(), count_per_key(true), select_write),
         aim_actions(

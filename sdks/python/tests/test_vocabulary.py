@@ -8,7 +8,7 @@ from typing import Any, get_args
 from wildgate import Behavior, FaultOptions, FaultType, FindingName
 from wildgate._process import run_command
 
-SCENARIO_ONLY_FIELDS = {"at", "every", "duration_from"}
+SCENARIO_ONLY_FIELDS = {"at", "at_write", "every", "duration_from"}
 
 
 def list_names(definition: Any) -> set[str]:

@@ -6,7 +6,7 @@ use wildgate_control::{ProcessState, Timeline};
 
 use crate::harness::*;
 
-fn call_control(network: &TestNetwork, method: Method, path: &str, body: Value) -> (u16, Value) {
+pub fn call_control(network: &TestNetwork, method: Method, path: &str, body: Value) -> (u16, Value) {
     let descriptor = network.read_descriptor();
     let request = create_http_client().request(method, descriptor.control_url + path);
     let response = request.bearer_auth(descriptor.control_token).json(&body).send().unwrap();

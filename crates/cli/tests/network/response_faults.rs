@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use reqwest::blocking::Response;
 use serde_json::{Value, json};
 
+use crate::fault_control::call_control;
 use crate::harness::*;
 use crate::request_faults::*;
 
@@ -143,4 +144,30 @@ fn skip_and_client_select_one_request_of_one_instance() {
         ["lobby", "dealer-1", "lobby", "dealer-2", "dealer-1"].map(get_statuses),
         [[200, 200], [200, 200], [200, 200], [429, 503], [200, 200]]
     );
+}
+
+#[test]
+fn faults_on_nodes_start_at_their_writes_which_wait_for_them() {
+    let network = TestNetwork::start_scenario(
+        "validators = 4\nfaults = [{type = 'gateway_crash', at_write = 2, duration = '100ms'},\
+         {type = 'pause', validators = 'leader', at_write = 3}, {type = 'beacon_stall', at_write = 9}]",
+    );
+    let (bet, has_pause) = (create_bet("a", 1), || {
+        network
+            .get_state()
+            .faults
+            .iter()
+            .any(|record| record.fault.get_type() == wildgate_control::FaultType::Pause)
+    });
+    assert_eq!([attempt_write(&network, "first", &bet), attempt_write(&network, "second", &bet)], [200, 0]);
+    let readiness_url = network.read_descriptor().gateway_url + "/readyz";
+    wait_until("the gateway has restarted", || {
+        create_http_client().get(&readiness_url).send().is_ok_and(|response| response.status() == 200)
+    });
+    assert!(!has_pause());
+    assert_eq!(save_record(&network, "third", &bet), 1);
+    assert!(has_pause());
+    let (_, timeline) = call_control(&network, reqwest::Method::GET, "/v1/timeline", json!(null));
+    let reasons = timeline["unfired_faults"].as_array().unwrap().iter().map(|fault| fault["reason"].clone());
+    assert_eq!(Vec::from_iter(reasons), ["the app sent fewer than 9 writes"]);
 }

@@ -10,7 +10,8 @@ use crate::input::TimeSpan;
 impl Fault {
     /// A phrase such as `crash (wipe)`.
     pub fn describe_effect(&self) -> String {
-        let details = list_details(&self.effect);
+        let mut details = list_details(&self.effect);
+        details.extend(self.at_write.map(|number| format!("at_write {number}")));
         let details = if details.is_empty() { String::new() } else { format!(" ({})", details.join(", ")) };
         format!("{}{details}", self.get_type())
     }

@@ -32,6 +32,10 @@ pub struct FaultFields {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(skip)]
     pub at: Option<TimeSpan>,
+    /// Faults on nodes: start at the app's write with this number, from 1
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(skip)]
+    pub at_write: Option<u64>,
     /// The period with which the fault starts again
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(skip)]

@@ -28,8 +28,10 @@ pub struct Fault {
     pub effect: Effect,
     /// Selects among the nodes of `get_target_role`.
     pub selector: Selector,
-    /// The start, after the network is ready; `None` is the launch.
+    /// The start, after the network is ready.
     pub at: Option<TimeSpan>,
+    /// The start, at the app's write with this number, which is at least 1.
+    pub at_write: Option<u64>,
     pub every: Option<TimeSpan>,
     pub duration: Option<TimeSpan>,
     pub duration_from: DurationOrigin,
@@ -53,7 +55,19 @@ pub enum Effect {
 impl Fault {
     /// A fault from launch until it is healed.
     pub fn new(effect: Effect, selector: Selector) -> Self {
-        Self { effect, selector, at: None, every: None, duration: None, duration_from: DurationOrigin::Start }
+        Self {
+            effect,
+            selector,
+            at: None,
+            at_write: None,
+            every: None,
+            duration: None,
+            duration_from: DurationOrigin::Start,
+        }
+    }
+
+    pub fn starts_at_launch(&self) -> bool {
+        self.at.is_none() && self.at_write.is_none()
     }
 
     pub fn get_type(&self) -> FaultType {

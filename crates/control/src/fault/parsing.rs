@@ -40,6 +40,7 @@ impl TryFrom<FaultFields> for Fault {
             effect: fields.parse_effect()?,
             selector: fields.validators.or(fields.gateways).or(fields.operators).unwrap_or(Selector::All),
             at: fields.at,
+            at_write: fields.at_write,
             every: fields.every,
             duration: fields.duration,
             duration_from: fields.duration_from.unwrap_or_default(),
@@ -65,6 +66,17 @@ impl FaultFields {
         ] {
             let span = span.unwrap_or(minimum);
             check_field!(span >= minimum, field, "is {span}; expected at least {minimum}");
+        }
+        if let Some(number) = self.at_write {
+            check_field!(number > 0, "at_write", "is 0; expected at least 1");
+            let is_single = self.at.is_none() && self.every.is_none() && self.duration_from.is_none();
+            check_field!(is_single, "at_write", "excludes `at`, `every` and `duration_from`");
+            let selects_requests = self.fault_type.list_fields().contains(&"skip");
+            check_field!(
+                !selects_requests,
+                "at_write",
+                "applies to faults on nodes; use `skip` to select a request"
+            );
         }
         if let Some(every) = self.every {
             let is_bounded = self.duration.is_some_and(|duration| duration <= every);

@@ -20,6 +20,7 @@ impl From<Fault> for FaultFields {
         let mut fields = Self {
             fault_type: fault.get_type(),
             at: fault.at,
+            at_write: fault.at_write,
             every: fault.every,
             duration: fault.duration,
             duration_from: omit_default(fault.duration_from, DurationOrigin::Start),

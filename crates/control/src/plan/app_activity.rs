@@ -51,6 +51,7 @@ impl FaultPlan {
 
     /// A fault that has reached its `count` ends once its last request is no longer affected.
     pub fn apply_app_counters(&mut self, counters: &AppCounters, clock_ms: u64) {
+        self.schedule_triggered_faults(counters, clock_ms);
         for active in &mut self.active {
             active.end_clock_ms = active.find_earlier_end_ms(counters, clock_ms).or(active.end_clock_ms);
         }

@@ -9,6 +9,7 @@ pub mod effects;
 mod launch_faults;
 mod persistent_state;
 mod validation;
+mod write_triggers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -51,6 +52,8 @@ pub struct ActiveFault {
     /// For a wipe or rollback of validators, the number of that loss for each target.
     loss_numbers: Vec<u64>,
     schedule_index: Option<usize>,
+    /// The `at_write` of the faults that start once this one has selected a write.
+    trigger_number: Option<u64>,
     /// See `RequestFault::shared_counters`.
     shared_counters: Option<SharedCounters>,
 }
@@ -183,7 +186,7 @@ impl FaultPlan {
             lasting.forget_schedule();
         }
         let mut launch_indexes: Vec<_> =
-            (0..schedule.len()).filter(|index| schedule[*index].fault.at.is_none()).collect();
+            (0..schedule.len()).filter(|index| schedule[*index].fault.starts_at_launch()).collect();
         // A count chooses among honest validators, so listed hostile ones come first, then chosen ones.
         launch_indexes.sort_by_key(|index| {
             let fault = &schedule[*index].fault;
@@ -197,12 +200,13 @@ impl FaultPlan {
                 plan.fire_entry(scenario, index, None, Moment::default());
             }
         }
+        plan.start_write_triggers(scenario);
         plan
     }
 
     /// Fails if a fault that starts at launch was refused. A postponed one starts later.
     pub(crate) fn check_launch(mut self) -> anyhow::Result<()> {
-        self.schedule.retain(|entry| entry.fault.at.is_none() && entry.next_start_ms != Some(0));
+        self.schedule.retain(|entry| entry.fault.starts_at_launch() && entry.next_start_ms != Some(0));
         self.list_unfired().first().map_or(Ok(()), |unfired| Err(anyhow::anyhow!("cannot start {unfired}")))
     }
 
@@ -227,7 +231,8 @@ impl FaultPlan {
             entry.unfired_reason.clone().map(|reason| UnfiredFault {
                 fault: entry.fault.clone(),
                 reason,
-                is_cancelled: entry.next_start_ms.is_none(),
+                is_cancelled: entry.next_start_ms.is_none()
+                    && (entry.fault.at_write.is_none() || self.heal_count > 0),
             })
         };
         self.schedule.iter().filter_map(describe_entry).collect()
@@ -310,7 +315,8 @@ impl FaultPlan {
                 |period_ms: u64| start_ms + ((elapsed_ms - start_ms) / period_ms + 1) * period_ms;
             entry.next_start_ms = entry.fault.every.map(to_milliseconds).map(compute_next);
             // A postponed start at launch selects the targets that it would have had.
-            let is_launch_start = entry.fault.at.is_none() && start_ms == 0;
+            let is_launch_start = entry.fault.starts_at_launch() && start_ms == 0;
+            self.end_write_trigger(index);
             self.fire_entry(scenario, index, (!is_launch_start).then_some(start_ms), now);
         }
     }
@@ -324,6 +330,7 @@ impl FaultPlan {
     ) -> Result<FaultId, FieldError> {
         for (field, is_set) in [
             ("at", fault.at.is_some()),
+            ("at_write", fault.at_write.is_some()),
             ("every", fault.every.is_some()),
             ("duration_from", fault.duration_from != DurationOrigin::Start),
         ] {
@@ -364,7 +371,9 @@ impl FaultPlan {
 
     fn cancel_schedule(&mut self) {
         for entry in &mut self.schedule {
-            if entry.next_start_ms.take().is_some() && entry.unfired_reason.is_some() {
+            if (entry.next_start_ms.take().is_some() || entry.fault.at_write.is_some())
+                && entry.unfired_reason.is_some()
+            {
                 entry.unfired_reason = Some("`heal` cancelled it".into());
             }
         }
@@ -527,6 +536,7 @@ impl FaultPlan {
             end_clock_ms,
             loss_numbers,
             schedule_index: None,
+            trigger_number: None,
             shared_counters,
         })
     }

@@ -42,7 +42,7 @@ impl Scenario {
         for (index, fault) in self.faults.iter().enumerate() {
             fault.validate_for(self).map_err(|error| error.locate_in_faults(index))?;
             check_field!(
-                fault.at.is_some() || fault.selector != Selector::Leader,
+                !fault.starts_at_launch() || fault.selector != Selector::Leader,
                 format!("faults.{index}.validators"),
                 "is \"leader\", which requires `at`: there is no leader before launch"
             );
