@@ -91,7 +91,7 @@ fn commands_work_with_tokens_from_the_environment_and_no_directory() {
         command.env("WILDGATE_CONTROL_TOKEN", control_token).env("WILDGATE_WRITE_TOKEN", "write-token\n");
         command.output().unwrap()
     };
-    expect_failure(start_network("two words"), "WILDGATE_CONTROL_TOKEN has a space");
+    expect_failure(start_network("two words"), "character 4 of WILDGATE_CONTROL_TOKEN is U+0020");
     expect_success(start_network(control_token));
     let descriptor = network.read_descriptor();
     assert!(descriptor.dashboard_url.ends_with("#token=control%2Btoken%261"));
