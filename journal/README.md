@@ -107,4 +107,5 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 - [audit-and-export-format](audit-and-export-format.md): What an export is, and what the audit reads
 - [bench-design](bench-design.md): How `bench` generates and checks load
 - [fuzzing-and-review](fuzzing-and-review.md): Fuzzing the decoders, and what reading found instead
+- [test-queue](test-queue.md): One queue for all tests, with weights, seeds and kept failures
 - [chance-failures](chance-failures.md): Finding the races behind tests that rarely fail
