@@ -106,6 +106,32 @@ wait was added. No draw was late. The figures are the median and the maximum, in
 
 One run of each under the `hostile` preset, with 7 validators and its 30 s outage, gave 9,478 and 33,077 ms from the request to the outcome with 0.4.0, and 9,499 and 33,106 ms now. No draw was late.
 
+## Review
+
+The review compared flags with what a client could read. Three writers drew through two gateways, with a period of 1 s, while a reader recorded when each round was first readable from an operator.
+Each beacon mode had four runs of 30 s, under drifts, leaks, stalls, `delay_receipt`, crashes and pauses of gateways, and SIGKILL of an operator or of all processes.
+
+| Mode | Draws | Readable before the request, all late | Timely | Of those, late |
+|---|---|---|---|---|
+| Periodic | 763 | 329, of which 212 were not yet due | 420 | 26 |
+| On demand | 855 | 158 | 662 | 2 |
+
+A draw counts as timely here if its round was not read until 0.3 s after the receipt and, with a periodic beacon, was due over 0.6 s after it. No draw stayed pending, and both gateways gave the same flags.
+The causes below follow from the times of the draws and the faults.
+
+| Timely and late | Cause |
+|---|---|
+| 19 | Two operators drifted, so anyone could have requested the round. |
+| 5 | One round was stored 0.4 s ahead during a drift, which ended before its signature. |
+| 2 | The holder of the write lease crashed with the draw in flight, and returned after the round was due. The other gateway had given the receipt 0.7 s before the due time. |
+| 2, on demand | `allow_late` named a closed round that a stall kept unreadable. |
+
+The takeover of the lease does not include the former holder's draws without a cutoff. In one run such a draw was ready 21 rounds after the crash. A new holder could ask about them at once,
+with its own commit times, which would also clear the two flags above. That is not built: it widens the [window](late-flag.md#what-no-design-removes) in which two writers state a cutoff for one draw,
+and `cutoff_invariant.rs` has no lease yet.
+
+Twelve mutations of `signing_log.rs` and `cutoff_vote.rs` each failed a test. The seeded tests caught all but an answer before the commit's write, which two scripted tests caught.
+
 ## Limits
 
 - Two operators whose disks fail stall the beacon.
