@@ -121,13 +121,13 @@ The causes below follow from the times of the draws and the faults.
 
 | Timely and late | Cause |
 |---|---|
-| 19 | Two operators drifted, so anyone could have requested the round. |
+| 18 | Two operators drifted, so anyone could have requested the round. |
 | 5 | One round was stored 0.4 s ahead during a drift, which ended before its signature. |
-| 2 | The holder of the write lease crashed with the draw in flight, and returned after the round was due. The other gateway had given the receipt 0.7 s before the due time. |
-| 2, on demand | `allow_late` named a closed round that a stall kept unreadable. |
+| 3 | The holder of the write lease crashed with the draw in flight, and returned after the round was due. The other gateway had given the receipt 0.7 to 1.4 s before the due time. |
+| 2, on demand | Probably `allow_late` on a closed round that the reader never read. The runs did not record the closures. |
 
 The takeover of the lease does not include the former holder's draws without a cutoff. In one run such a draw was ready 21 rounds after the crash. A new holder could ask about them at once,
-with its own commit times, which would also clear the two flags above. That is not built: it widens the [window](late-flag.md#what-no-design-removes) in which two writers state a cutoff for one draw,
+with its own commit times, which would also clear the three flags above. That is not built: it widens the [window](late-flag.md#what-no-design-removes) in which two writers state a cutoff for one draw,
 and `cutoff_invariant.rs` has no lease yet.
 
 Twelve mutations of `signing_log.rs` and `cutoff_vote.rs` each failed a test. The seeded tests caught all but an answer before the commit's write, which two scripted tests caught.
