@@ -4,6 +4,7 @@ import contextlib
 import json
 import signal
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -19,19 +20,6 @@ MINORITY_DETAIL = "at most half of the validators"
 
 def list_fault_ids(machine):
     return [record["id"] for record in machine.get_state()["faults"]]
-
-
-def wait_for_majority(machine):
-    has_majority = wait_until(lambda: machine.call_control("/v1/descriptor?majority=true").status == 200, 60)
-    require_setup(has_majority, f"machine {machine.name} reaches no majority")
-
-
-def end_partition(cluster):
-    """Returns once every machine has applied the controller's plan."""
-    cluster.set_partition([])
-    for machine in cluster.machines:
-        wait_for_majority(machine)
-    cluster.wait_for_ready()
 
 
 def assert_refusal(response):
@@ -71,7 +59,7 @@ def test_even_partition_refuses_changes_on_both_sides(start_cluster):
             for response in responses:
                 assert_refusal(response)
     assert [list_fault_ids(machine) for machine in cluster.machines] == [[fault_id]] * 2
-    end_partition(cluster)
+    cluster.end_partition()
     assert list_fault_ids(cluster) == [fault_id]
     assert (cluster.write_records().status, cluster.call_node("/v1/records").status) == (429, 200)
 
@@ -85,7 +73,7 @@ def test_sdk_reports_refusal_without_majority(start_cluster, language):
     with ThreadPoolExecutor() as executor:
         results = executor.map(lambda command: call_sdk(language, cluster, *command), commands)
         assert list(results) == [{"status": 503}] * 3
-    end_partition(cluster)
+    cluster.end_partition()
     assert list_fault_ids(cluster) == [fault_id]
 
 
@@ -101,7 +89,7 @@ def test_client_changes_faults_through_majority(start_cluster, client):
     else:
         assert call_sdk(client, cluster, "end", fault_id) is None
     assert cluster.call_node("/v1/records", index=1).status == 200, "the fault is in force after its end"
-    end_partition(cluster)
+    cluster.end_partition()
     assert (list_fault_ids(cluster), cluster.call_node("/v1/records").status) == ([], 200)
 
 
@@ -119,14 +107,14 @@ def test_change_survives_reboot_of_its_only_reachable_holder(start_cluster):
     cluster = start_cluster(3, LAUNCH_FAULT, validator_count=6, has_namespaces=True)
     uninformed, rebooted, lost = cluster.machines
     cluster.set_partition([uninformed])
-    wait_for_majority(lost)
+    lost.wait_for_majority()
     lost.end_fault(1)
     fault_id = lost.inject_fault("refuse_read")
     lost.kill_processes()
     rebooted.kill_processes()
     cluster.set_partition([])
     cluster.start_machines([rebooted])
-    wait_for_majority(uninformed)
+    uninformed.wait_for_majority()
     assert list_fault_ids(uninformed) == [fault_id]
 
 
@@ -138,13 +126,13 @@ def test_rebooted_machine_in_minority_starts_no_launch_fault(start_cluster):
     rebooted.kill_processes()
     cluster.set_partition([running, rebooted])
     cluster.start_machines([rebooted])
-    wait_for_majority(majority[0])
+    majority[0].wait_for_majority()
     fault_id = majority[0].inject_fault("refuse_write", key="b")
     for machine in running, rebooted:
         assert_refusal(machine.heal_faults())
         assert list_fault_ids(machine) == [], "the ended launch fault has returned"
     assert rebooted.get_state()["validators"][1]["pid"] is None, "a node runs without a committed plan"
-    end_partition(cluster)
+    cluster.end_partition()
     assert list_fault_ids(cluster) == [fault_id]
 
 
@@ -160,9 +148,9 @@ def test_replaced_controller_reuses_no_id(start_cluster):
     cluster.install_fresh_copy(controller)
     cluster.set_partition([companion])
     cluster.start_machines([controller])
-    wait_for_majority(controller)
+    controller.wait_for_majority()
     fault_id = controller.inject_fault("refuse_write")
-    end_partition(cluster)
+    cluster.end_partition()
     companion.end_fault(ended_id)
     assert list_fault_ids(cluster) == [fault_id] == [ended_id + 1]
 
@@ -175,7 +163,7 @@ def test_scheduled_fault_starts_once_in_partition(start_cluster):
     cluster.set_partition([isolated])
     (fault_id,) = require_setup(wait_until(lambda: list_fault_ids(other), 60), "the majority lacks the fault")
     assert list_fault_ids(isolated) == [], "the minority has run the schedule"
-    end_partition(cluster)
+    cluster.end_partition()
     assert [fault["id"] for fault in cluster.list_started_faults()] == [fault_id]
     isolated.end_fault(fault_id)
     assert list_fault_ids(cluster) == []
@@ -189,7 +177,7 @@ def assert_validator_stays_failed(cluster, observer):
     require_setup(wait_until(lambda: get_validator()["process"] == "failed", 10), "the validator has not failed")
     cluster.set_partition([])
     for machine in cluster.machines:
-        wait_for_majority(machine)
+        machine.wait_for_majority()
     # Each machine has the plan once this returns.
     observer.end_fault(observer.inject_fault("refuse_read"))
     assert get_validator()["process"] == "failed", "the validator restarted without a heal"
@@ -230,6 +218,19 @@ def test_repeated_request_takes_effect_once_across_controllers(start_cluster):
     assert other.call_control("/v1/faults?request_id=2", {"type": "refuse_read"}).require_body()["id"] == start["id"]
     other.call_control("/v1/faults?request_id=1", method="DELETE").require_body()
     assert list_fault_ids(other) == [start["id"]]
+    assert other.call_control(f"/v1/faults/{start['id'] + 1}", method="DELETE").status == 404
+
+
+def test_gateway_whose_crash_expires_in_minority_restarts_only_with_majority(start_cluster):
+    """The other machines may have adopted it."""
+    cluster = start_cluster(4, validator_count=4)
+    cluster.inject_fault("gateway_crash", duration="10s")
+    for machine in cluster.machines[2:]:
+        machine.kill_processes()
+    assert wait_until(lambda: not list_fault_ids(cluster), 30)
+    assert not wait_until(lambda: cluster.get_state()["gateways"][0]["pid"], 2), "a minority has started a gateway"
+    cluster.start_machines(cluster.machines[2:3])
+    assert cluster.retry_write().status == 200
 
 
 def test_change_that_no_majority_can_store_is_not_acknowledged(start_cluster):
@@ -260,6 +261,19 @@ def test_simultaneous_requests_to_two_machines_do_not_exceed_count(start_cluster
         assert sorted(send_reads()) == [200] * (8 - count) + [503] * count
 
 
+def test_counted_requests_do_not_delay_each_others_commits(start_cluster):
+    """Each commit needs both machines. It takes 250 ms if a waiting request keeps a gateway from its directive."""
+    cluster = start_cluster(2, "gateways = 2", validator_count=4)
+    cluster.inject_fault("refuse_read", count=100)
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(8) as executor:
+        statuses = sorted(
+            executor.map(lambda index: cluster.call_node("/v1/records", index=index % 2).status, range(110))
+        )
+    assert statuses == [200] * 10 + [503] * 100
+    assert time.monotonic() - start_time < 20
+
+
 def test_count_survives_loss_of_controller(start_cluster):
     cluster = start_cluster(5, "gateways = 2", validator_count=5)
     controller = cluster.find_controller()
@@ -269,6 +283,17 @@ def test_count_survives_loss_of_controller(start_cluster):
     controller.kill_processes()
     statuses += [cluster.call_node("/v1/records", index=index).status for index in (1, 0, 1)]
     assert statuses == [503] * 3 + [200] * 2
+
+
+def test_new_counted_fault_selects_a_request_right_after_an_outage_of_the_controller(start_cluster):
+    cluster = start_cluster(2, "gateways = 2", validator_count=4)
+    fault_id = cluster.inject_fault("refuse_read", count=1)
+    cluster.machines[1].kill_processes()
+    require_setup("refuse_read" not in str(cluster.call_node("/v1/records")), "half of the validators have counted")
+    cluster.start_machines(cluster.machines[1:])
+    cluster.end_fault(fault_id)
+    cluster.inject_fault("refuse_read", count=1)
+    assert "refuse_read" in str(cluster.call_node("/v1/records")), "the fault is not in force"
 
 
 def test_directories_without_plan_files_keep_their_hostile_validators_and_first_starts(start_cluster):

@@ -29,6 +29,10 @@ class Machine(Network):
         launcher, self.launcher = self.launcher, None
         return launcher.communicate()[1] or "no output"
 
+    def wait_for_majority(self):
+        has_majority = wait_until(lambda: self.call_control("/v1/descriptor?majority=true").status == 200, 60)
+        require_setup(has_majority, f"machine {self.name} reaches no majority")
+
     def signal_processes(self, signal_number):
         pids = list_process_tree(self.launcher.pid)
         send_signal(pids, signal_number)
@@ -99,6 +103,13 @@ class Cluster(Network):
         for machine in self.machines:
             is_isolated = machine in isolated_machines
             machine.host.drop_packets(peer.host for peer in self.machines if (peer in isolated_machines) != is_isolated)
+
+    def end_partition(self):
+        """Returns once every machine has applied the controller's plan."""
+        self.set_partition([])
+        for machine in self.machines:
+            machine.wait_for_majority()
+        self.wait_for_ready()
 
     def adopt_gateway(self, machine):
         """Moves gateway 0 to `machine`, and directs later requests to it."""

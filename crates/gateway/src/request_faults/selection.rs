@@ -205,12 +205,15 @@ impl RequestSelector {
 impl Candidates<'_> {
     /// The earliest fault with a relevant action that selects the request.
     pub fn select_request(self, is_relevant: fn(RequestAction) -> bool) -> Option<Selection> {
-        let faults = self.selector.faults.borrow();
-        let candidates =
-            faults.requests.iter().filter(|fault| fault.is_from_scenario == self.is_from_scenario);
-        candidates
-            .filter(|fault| is_relevant(fault.action))
-            .find_map(|fault| self.selector.select_by_fault(fault, self.request))
+        let Self { selector, request, is_from_scenario } = self;
+        let is_candidate = |fault: &&RequestFault| {
+            fault.is_from_scenario == is_from_scenario
+                && is_relevant(fault.action)
+                && request.labels.iter().any(|labels| is_match(fault, request, labels))
+        };
+        // A selection may wait for the controller, and a borrow would block the next directive for that long.
+        let faults = Vec::from_iter(selector.faults.borrow().requests.iter().filter(is_candidate).cloned());
+        faults.iter().find_map(|fault| selector.select_by_fault(fault, request))
     }
 }
 

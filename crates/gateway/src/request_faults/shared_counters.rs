@@ -12,7 +12,8 @@ use wildgate_node::{FaultId, INSTANCE_HEADER, NodeConfig, build_http_client};
 
 /// Covers the takeover of a lost controller.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// After a failure, the faults select nothing for this long, so that the gateway's threads serve requests.
+/// After a failure, its fault and earlier ones select nothing for this long, so that the gateway's threads serve
+/// requests. A later fault may have started after the controller's return.
 const RETRY_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -24,7 +25,8 @@ pub(super) struct ControllerClient {
     connection: Option<(Runtime, reqwest::Client)>,
     /// By fault: the counters of the last response, which precedes the directive that has them.
     latest_counters: BTreeMap<FaultId, SharedCounters>,
-    failure_time: Option<Instant>,
+    /// The fault and the time of the last proposal, if that has failed.
+    failure: Option<(FaultId, Instant)>,
 }
 
 impl ControllerClient {
@@ -35,7 +37,7 @@ impl ControllerClient {
             instance_id: config.http_access.instance_id.clone(),
             connection: None,
             latest_counters: BTreeMap::new(),
-            failure_time: None,
+            failure: None,
         }
     }
 
@@ -57,12 +59,12 @@ impl ControllerClient {
                 return Some(output);
             }
             if !counters.is_within_limit()
-                || self.failure_time.is_some_and(|time| time.elapsed() < RETRY_DELAY)
+                || self.failure.is_some_and(|(id, time)| fault_id <= id && time.elapsed() < RETRY_DELAY)
             {
                 return None;
             }
             let result = self.send_proposal(&CounterProposal { fault_id, counters });
-            self.failure_time = result.is_err().then(Instant::now);
+            self.failure = result.is_err().then(|| (fault_id, Instant::now()));
             let response =
                 result.inspect_err(|error| tracing::warn!("fault {fault_id} selects no request: {error:#}"));
             let CounterResponse { is_committed, counters } = response.ok()?;
