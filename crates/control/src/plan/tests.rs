@@ -1,4 +1,5 @@
 mod deferred_losses;
+mod fault_limits;
 
 use proptest::prelude::*;
 use serde_json::{Value, json};

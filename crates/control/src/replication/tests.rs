@@ -19,6 +19,8 @@ type Changes = Vec<u64>;
 struct Instance {
     machine: usize,
     acceptor: Acceptor<Changes>,
+    /// What a reboot leaves of `acceptor`.
+    stored_acceptor: Acceptor<Changes>,
     proposer: Option<(u64, Proposer<Changes>)>,
     is_disk_full: bool,
     is_off: bool,
@@ -81,6 +83,7 @@ impl Simulation {
         let acceptor = Acceptor::new(machine, self.generator.random());
         self.instances.push(Instance {
             machine,
+            stored_acceptor: acceptor.clone(),
             acceptor,
             proposer: None,
             is_disk_full: false,
@@ -131,10 +134,17 @@ impl Simulation {
     }
 
     fn handle_request(&mut self, message: &Message) -> Response<Changes> {
-        let Instance { machine, acceptor, is_disk_full, .. } = &mut self.instances[message.receiver];
-        let (response, committed) = acceptor.handle_request(&message.request, |_| !*is_disk_full);
-        let machine = *machine;
-        self.stored_machines.entry(response.accepted_version).or_default().insert(machine);
+        let Instance { machine, acceptor, stored_acceptor, is_disk_full, .. } =
+            &mut self.instances[message.receiver];
+        let (response, committed) = acceptor.handle_request(&message.request, |next| {
+            if !*is_disk_full {
+                *stored_acceptor = next.clone();
+            }
+            !*is_disk_full
+        });
+        let (machine, stored_version) =
+            (*machine, stored_acceptor.get_accepted().map(|stored| stored.version));
+        self.stored_machines.entry(stored_version.unwrap_or_default()).or_default().insert(machine);
         let Some(proposal) = committed.filter(|proposal| proposal.value.is_some()) else { return response };
         self.check_commit(&proposal);
         if response.voter.generation == Some(0) {
@@ -223,7 +233,10 @@ impl Simulation {
         match self.generator.random_range(0..1_000) {
             0..4 => self.sides = self.sides.iter().map(|_| self.generator.random_ratio(1, 3)).collect(),
             4..10 => self.sides.fill(false),
-            10..14 => self.instances[index].proposer = None,
+            10..14 => {
+                let instance = &mut self.instances[index];
+                (instance.acceptor, instance.proposer) = (instance.stored_acceptor.clone(), None);
+            }
             14..20 => self.instances[index].is_disk_full = self.generator.random_ratio(1, 5),
             20..25 if self.can_lose(machine) => {
                 // A replaced directory that runs again counts as a lost one, so only this machine has one.
