@@ -85,6 +85,30 @@ had not started all supervisors after 215 s.
 On one machine with 16 validators, three alternating runs gave 380, 435 and 489 ms for `up` with 0.4.0, and 491, 487 and 401 ms now. The start and the end of a fault together
 took 8.7, 10.9 and 13.7 ms with 0.4.0, and 7.5, 9.2 and 9.0 ms now.
 
+## The review
+
+A second reader checked the protocol and its IO, and found no lost or doubled change. `test_controller_history.py` records the responses to four clients while the controller is isolated,
+rebooted, replaced and killed, and compares the final faults with them. Directories that the binary of 0.4.0 had written on four machines, with a hostile validator, a replacement and an
+adopted gateway, resumed with all three, after `down` and after SIGKILL. Two defects were in the gateway's use of the shared counts:
+
+- **A waiting request delayed the next commit.** It held a borrow of the gateway's faults, so the main thread could not install the directive of the previous commit. The machine waited
+  250 ms for that acknowledgement, and the next proposal waited behind it on the link. The selection now copies the matching faults first. The table has 70 reads under a `count` of 60 on two gateways.
+- **A failed commit disabled every counted fault of that gateway for 10 s,** also one that the returned controller had just acknowledged. Now it disables no later fault.
+
+| Machines, clients | 0.4.0 (release build, inexact) | Before | After |
+|---|---|---|---|
+| 2, 1 | 0.33 s | 5.9 s | 0.94 s |
+| 2, 8 | 0.11 s | 34.7 s | 1.07 s |
+| 4, 8 | 0.16 s | 13.8 s | 1.08 s |
+
+These are single runs on a loaded host. What remains is one commit per counted request, in series.
+
+Of 22 further deliberate defects in the protocol, the seeded test found 17. It missed a response after a failed write, because its reboots kept the acceptor's memory; they now keep only
+what was stored, and it finds that one. The other four are the missing witness above, a first election that does not wait for slow machines, which matters only beyond the fault limit,
+and two ways of using a late response that look harmless.
+
+The seeded model of the fault limits had gone with the merging of plans. `plan/tests/fault_limits.rs` replaces it, and adds replaced machines and deferred losses.
+
 ## Limits
 
 - A minority cannot end a fault that has no `duration`. Two machines with equally many validators both have to run.
