@@ -22,7 +22,7 @@ The checker sorts entries by time up to a watermark, and expires state at entry 
 
 | Question | Choice, and what was rejected |
 |---|---|
-| Is a draw ready per position or per round? | Per round, so a restarted gateway needs no table of draws. A draw on a round that is ready already waits only for its cutoff, which no entry dates. It counts as pending up to the last response that says so, and a bet that is saved before that response passes. |
+| Is a draw ready per position or per round? | Per round, so a restarted gateway needs no table of draws. A draw on a round that is ready already waits only for its cutoff, which no entry dates. It is certainly pending only up to the last response that says so. |
 | Does a read resolve a lost write? | It leaves it suspected, unless it has the write's operation. The design let any read resolve it, but then the test's own read hides the defect in silence. This newly shows the card game's `abandoned_bet`. |
 | When has the app stopped waiting for a draw? | If it never requests it again. The old rule measured pauses between requests, which gave three rows of the table. Any later request now leaves the redraw suspected, also that of an app which needs both draws. |
 | Is a copy a duplicate if the first write later gets its receipt? | No, against the design's wording: two players with equal bets send exactly that. One operation on both proves it anyway. |
@@ -72,7 +72,6 @@ So is that of 3,500 lines: `crates/findings` has about 4,000, and the format, th
 
 Memory is bounded by time, not by counts: open requests, refused writes for 60 s, ready draws for 60 s (under load, 1 s beyond the oldest unsaved write or outage), reads for 35 to 120 s, and the last 65,536 to 131,072 saved records. It grows with unresolved
 writes and findings, and by 16 bytes for each draw's id. Under load, a copy that precedes its original's loss by over a second is forgotten, unless a gateway is paused. Such a copy could only be suspected.
-Likewise, a late bet passes among over 8,192 draws if it waits for over a second after its draw is ready, in a gateway that is busy but not paused.
 
 ## The verdicts that were false or missing
 
@@ -107,9 +106,25 @@ Names are those in [bugs](bugs/). Rust tests are in `crates/findings/tests/check
 | Heartbeats, several hands on one key, a drand client | Suspected | `heartbeats_are_only_suspected`, `bet_on_another_hand_of_one_key_is_only_suspected_without_a_scope`, `drand_client_of_one_operator_is_only_suspected` |
 | The test's own reads and waits | Suspected, and proven with an operation | `read_that_may_be_the_tests_leaves_an_abandoned_write_suspected`, `wait_that_outlives_its_timeout_leaves_a_redraw_suspected_unlike_a_late_disconnect`, `operation_decides_a_redraw_that_a_test_waits_for` |
 
-Two cases can still give a correct app a proven finding, since its requests are exactly those of the defect, and suspecting them would leave no proof of that defect.
-One is a heartbeat with new `data` that nobody retries, or a bet on another hand whose `data` shares no member with the draw's; both need a setting. The other is three or more tasks with one
-idempotency key, of which all but one give up. An app that resolves a lost write by a later read also gets `duplicate_write` if another player's equal record precedes that read, unless it sends operations.
-
 `correct_apps_get_no_proven_finding_under_random_faults` runs 1,000 seeds of six tables on two gateways, with refusals, lost and held writes, crashes, pauses, stalled rounds and a clock's error.
 `each_defect_is_proven_under_random_faults` shows that the same model can fail, and `any_split_of_a_trace_gives_the_same_findings` covers the watermark.
+
+## What the review changed
+
+The first version still proved three kinds of finding for correct apps, and passed two kinds of late bet in silence. The review found a sixth case.
+
+| Case | Now | Rejected |
+|---|---|---|
+| An unanswered heartbeat with new `data` | Suspected if another write has a different record with its `kind` and `key`. A bet, a draw and a write with an operation stay proven. | Suspecting every write without an idempotency key, since the SDKs give each heartbeat one. Suspecting every kind but bets and draws would lose a hand's only payout. |
+| A bet for the next hand, whose `data` does not say so | Suspected if the key has any other draw and no `scope` is set. A proven redraw does not count. | Counting only later draws: a table that is stopped within a hand has none. |
+| A bet on a draw whose round was ready already | The draw may be pending until a response has its outcome, for at most 60 s after the last sign that it was. Bets until then are suspected. | A trace entry for each cutoff, which would be exact, but serves only draws that are `late` anyway. |
+| A bet that is recorded after its draw has expired | Suspected. Each scope keeps the last readiness of its expired draws, and its count of draws, in 24 bytes. | Counting it as unchecked, which would make an overloaded run inconclusive. |
+| A write that the app cancels while `delay_receipt` holds it | A cancellation. It was a proven `abandoned_write`, since its entry looked like that of `lose_response`. | |
+
+No design removes the remaining cases, because the same requests are the only evidence of a defect:
+
+- **Tasks with one key.** A loop of n attempts sends what n tasks send that each give up at their first refusal. No count and no doubled `Retry-After` separates them.
+  The roulette's `tight_loop` passes all of its tests, so suspecting such attempts would let it pass the run.
+- **A lookup after another player's equal record.** A loss, an equal record and a later page are also what every app sends that retries under a new key and then reads its hand.
+  Suspecting that would leave no `duplicate_write` proven for an app that reads its log. Nor is such a lookup sound: after `drop_request` it finds the other player's record, and takes it for its own.
+- **A key's only draw or only heartbeat.** A bet for a hand that is never drawn is what the card game's `late_bet` sends, and a single heartbeat is what an abandoned payout looks like.

@@ -47,6 +47,8 @@ pub(super) struct Write {
     pub receipt: Option<Receipt>,
     /// `receipt` is that of a write which had ended before this one's first entry.
     pub is_replay: bool,
+    /// `delay_receipt` withholds the receipt until this time.
+    pub receipt_due_us: u64,
     pub is_confirmed: bool,
     /// Whether it has had more than one attempt.
     pub is_retried: bool,
@@ -111,6 +113,7 @@ impl AttemptTable {
                     deferred_attempt: None,
                     receipt: None,
                     is_replay: false,
+                    receipt_due_us: 0,
                     is_confirmed: false,
                     is_retried: request.call_age_ms > Some(0),
                     start_height: self.height,
@@ -201,11 +204,11 @@ impl AttemptTable {
     }
 
     /// Returns whether the trace has no earlier receipt for the write's records.
-    pub fn add_receipt(&mut self, exchange: &Exchange, receipt: Receipt) -> bool {
+    pub fn add_receipt(&mut self, exchange: &Exchange, receipt: Receipt, due_us: u64) -> bool {
         self.advance_height(receipt.height);
         let write = self.writes.get_mut(&exchange.write_id).filter(|write| write.receipt.is_none());
         let Some(write) = write else { return false };
-        write.receipt = Some(receipt);
+        (write.receipt, write.receipt_due_us) = (Some(receipt), due_us);
         write.is_replay = self.known_positions.contains(&receipt.first_position)
             || (receipt.is_replay && receipt.height <= write.start_height);
         let end_position = receipt.first_position.saturating_add(exchange.list_records().len() as u64);

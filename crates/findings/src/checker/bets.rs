@@ -1,5 +1,6 @@
 //! `bet_after_draw`: a bet's first attempt arrived after a draw on its scope was saved (if scheduled, due) and before
-//! it was ready. It is suspected if its arrival is too uncertain, or if it may be the retry of another attempt.
+//! it was ready. It is suspected if its arrival is too uncertain, if it may be the retry of another attempt, or if it
+//! may belong to another hand.
 
 use serde_json::Value;
 use wildgate_trace::{GapCause, RecordSummary};
@@ -98,8 +99,22 @@ impl Bet {
         uncertain_position
     }
 
+    /// For a bet that may precede the readiness of a draw that has expired.
+    pub fn report_expired_draw(&self, report: &mut Report) {
+        let (record, name) = (&self.record, FindingName::BetAfterDraw);
+        let open_fact =
+            Some("whether the bet arrived while a draw was pending, since it was recorded long afterwards");
+        report.add_finding((name, open_fact), record.get_summary().key.as_deref(), |context| {
+            let event = format!(
+                "The bet at position {} was first sent before an earlier draw on its key was ready",
+                record.position
+            );
+            record.create_finding((name, event, vec![record.position]), &[], context)
+        });
+    }
+
     /// `None` if it is timely.
-    fn judge_bet(&self, draw: &SavedDraw, context: &Context) -> Option<OpenFact> {
+    fn judge_bet(&self, draw: &SavedDraw, has_other_draw: bool, context: &Context) -> Option<OpenFact> {
         let timing = self.judge_timing(draw);
         let start_us = self.first.arrival.earliest_us.saturating_sub(GAP_BACKOFF_US);
         let end_us = draw.closing_time.latest_us.saturating_add(ARRIVAL_TOLERANCE_US);
@@ -115,18 +130,23 @@ impl Bet {
             Timing::Late if may_hide_attempt => {
                 Some("whether an earlier attempt found a gateway down, or was never read")
             }
-            Timing::Late if context.settings.scope.is_empty() && has_conflicting_data(records) => Some(
-                "whether the bet and the draw belong to one hand, since their data differs and no scope is set",
-            ),
+            Timing::Late
+                if context.settings.scope.is_empty() && (has_other_draw || has_conflicting_data(records)) =>
+            {
+                Some(
+                    "whether the bet and the draw belong to one hand, since their key may have several and no scope is set",
+                )
+            }
             Timing::Late => None,
         })
     }
 }
 
-/// One finding has all proven bets on `draw` or, without one, all suspected ones.
-pub(super) fn report_late_bets(draw: &SavedDraw, report: &mut Report) {
-    let mut bets =
-        Vec::from_iter(draw.bets.iter().filter_map(|bet| Some((bet.judge_bet(draw, report.context)?, bet))));
+/// One finding has all proven bets on `draw` or, without one, all suspected ones. `has_other_draw` refers to its scope.
+pub(super) fn report_late_bets(draw: &SavedDraw, has_other_draw: bool, report: &mut Report) {
+    let mut bets = Vec::from_iter(
+        draw.bets.iter().filter_map(|bet| Some((bet.judge_bet(draw, has_other_draw, report.context)?, bet))),
+    );
     bets.sort_by_key(|(open_fact, bet)| (open_fact.is_some(), bet.record.position));
     let Some(&(open_fact, first)) = bets.first() else { return };
     bets.retain(|(other, _)| other.is_some() == open_fact.is_some());

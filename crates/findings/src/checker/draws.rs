@@ -52,10 +52,21 @@ impl ScopeDraws {
     }
 }
 
+/// What outlasts the draws of a scope.
+#[derive(Default)]
+struct ScopeHistory {
+    draw_count: u64,
+    /// The latest time at which a draw that has expired became ready.
+    expired_ready_us: u64,
+}
+
 #[derive(Default)]
 pub(super) struct DrawTable {
     draws: BTreeMap<u64, SavedDraw>,
     scopes: HashMap<u64, ScopeDraws>,
+    histories: HashMap<u64, ScopeHistory>,
+    /// The bets that may precede the `expired_ready_us` of their scope.
+    old_bets: Vec<Bet>,
     pending_by_round: HashMap<u64, Vec<u64>>,
     ready_rounds: HashMap<u64, Readiness>,
     commit_times: HashMap<u64, Bounds>,
@@ -96,6 +107,9 @@ impl DrawTable {
         for position in self.pending_by_round.remove(&round).unwrap_or_default() {
             let Some(draw) = self.draws.get_mut(&position) else { continue };
             draw.readiness = Some(readiness);
+            if draw.may_wait_for_cutoff() {
+                draw.extend_wait(draw.closing_time);
+            }
             mark_ready(&mut self.scopes, draw);
         }
     }
@@ -149,18 +163,12 @@ impl DrawTable {
                 position,
                 height: saved.receipt.height,
             };
-            if !self.scopes.is_empty()
+            if !(self.scopes.is_empty() && self.histories.is_empty())
                 && context.settings.is_bet(summary)
-                && let Some(scope) = identify_scope(summary).and_then(|scope| self.scopes.get_mut(&scope))
+                && let Some(scope) = identify_scope(summary)
+                && (self.scopes.contains_key(&scope) || self.histories.contains_key(&scope))
             {
-                let bet = Bet::new(create_record(), saved, attempts);
-                let positions = scope.list_positions(bet.get_earliest_time());
-                match bet.select_draw(positions.filter_map(|position| self.draws.get(&position))) {
-                    Some(position) => {
-                        self.draws.get_mut(&position).into_iter().for_each(|draw| draw.bets.push(bet.clone()))
-                    }
-                    None => scope.unmatched_bets.extend((!scope.unlocated_ids.is_empty()).then_some(bet)),
-                }
+                self.add_bet(scope, Bet::new(create_record(), saved, attempts));
             }
             if summary.draw.is_some()
                 && !context.settings.is_ignored_kind(&summary.kind)
@@ -171,6 +179,21 @@ impl DrawTable {
             }
         }
         self.locate_draws(saved.exchange);
+    }
+
+    fn add_bet(&mut self, id: u64, bet: Bet) {
+        let (scope, time_us) = (self.scopes.get_mut(&id), bet.get_earliest_time());
+        let positions = scope.iter().flat_map(|scope| scope.list_positions(time_us));
+        let position = bet.select_draw(positions.filter_map(|position| self.draws.get(&position)));
+        let is_old =
+            |history: &ScopeHistory| time_us.saturating_add(ARRIVAL_TOLERANCE_US) < history.expired_ready_us;
+        if let Some(draw) = position.and_then(|position| self.draws.get_mut(&position)) {
+            draw.bets.push(bet);
+        } else if self.histories.get(&id).is_some_and(is_old) {
+            self.old_bets.push(bet);
+        } else if let Some(scope) = scope.filter(|scope| !scope.unlocated_ids.is_empty()) {
+            scope.unmatched_bets.push(bet);
+        }
     }
 
     fn add_draw(&mut self, record: LoggedRecord, saved: &SavedWrite, attempts: &AttemptTable) {
@@ -191,6 +214,7 @@ impl DrawTable {
             self.commit_times.get(&record.height).map_or(saved.time, |time| time.select_earlier(saved.time));
         let mut draw = SavedDraw::new(record.clone(), commit_time, saved.receipt_delay_ms, is_scheduled);
         if let Some(scope) = identify_scope(summary) {
+            self.histories.entry(scope).or_default().draw_count += 1;
             let scope = self.scopes.entry(scope).or_default();
             let arrivals = earlier_writes.iter().map(|write| write.first.arrival.earliest_us);
             let earliest_us = arrivals.fold(first_attempt.arrival.earliest_us, u64::min);
@@ -264,12 +288,12 @@ impl DrawTable {
             match draw.readiness {
                 _ if !matches!(exchange.node, Node::Gateway(_)) => {}
                 None if is_ready => _ = rounds.insert(draw.record.get_draw().round),
-                // Its round was ready before it was saved, so it waits only for its cutoff, which no entry dates.
-                Some(Readiness { height, .. })
-                    if height <= draw.record.height && pending_positions.contains(position) =>
-                {
-                    draw.readiness = Some(Readiness { time: read.time, height });
-                    mark_ready(&mut self.scopes, draw);
+                Some(ref mut readiness) if is_ready => {
+                    readiness.time = readiness.time.select_earlier(read.time)
+                }
+                Some(_) if pending_positions.contains(position) && draw.may_wait_for_cutoff() => {
+                    draw.extend_wait(read.time);
+                    mark_ready(&mut self.scopes, draw)
                 }
                 _ => {}
             }
@@ -301,8 +325,10 @@ impl DrawTable {
                 || has_finding(draw)
                 || successors.contains(position)
         });
-        self.scopes.retain(|_, scope| {
-            scope.ready.retain(|(ready_us, _)| *ready_us >= start_us);
+        self.scopes.retain(|id, scope| {
+            while let Some((ready_us, _)) = scope.ready.pop_front_if(|(ready_us, _)| *ready_us < start_us) {
+                self.histories.entry(*id).or_default().expired_ready_us = ready_us;
+            }
             scope.unlocated_ids.retain(|id| {
                 attempts.get_write(*id).is_some_and(|write| write.first.arrival.latest_us >= start_us)
             });
@@ -338,17 +364,26 @@ impl DrawTable {
                 },
             );
         }
+        self.old_bets.iter().for_each(|bet| bet.report_expired_draw(report));
         // A draw that repeats several others is one defect.
         let mut redraws = BTreeMap::new();
         for draw in self.draws.values() {
-            report_late_bets(draw, report);
-            let Some(successor) = &draw.successor else {
+            let redraw = draw.successor.as_ref().and_then(|successor| {
+                let has_outcome =
+                    self.draws.get(&successor.record.position).is_some_and(|draw| draw.waits.has_outcome);
+                Some((draw.judge_redraw(successor, has_outcome, report)?, successor))
+            });
+            if !draw.bets.is_empty() {
+                let history =
+                    identify_scope(draw.record.get_summary()).and_then(|id| self.histories.get(&id));
+                // A proven redraw belongs to the same hand.
+                let own_count = 1 + u64::from(matches!(redraw, Some((None, _))));
+                report_late_bets(draw, history.is_some_and(|history| history.draw_count > own_count), report);
+            }
+            if draw.successor.is_none() {
                 draw.report_abandonment(report);
-                continue;
-            };
-            let has_outcome =
-                self.draws.get(&successor.record.position).is_some_and(|draw| draw.waits.has_outcome);
-            if let Some(open_fact) = draw.judge_redraw(successor, has_outcome, report) {
+            }
+            if let Some((open_fact, successor)) = redraw {
                 let known = redraws.entry(successor.record.position).or_insert((open_fact, draw, successor));
                 *known = if known.0.is_some() && open_fact.is_none() {
                     (open_fact, draw, successor)

@@ -3,8 +3,8 @@
 //! `duplicate_write`: within 60 s of an unknown outcome, the app saved the same records again as another write. It is
 //! suspected if a page served the first copy in between, or if the app repeats those records anyway.
 //!
-//! `abandoned_write`: the app never got a saved write's receipt. It is suspected while the app may still retry, and if
-//! a read that may be the writer's has served it.
+//! `abandoned_write`: the app never got a saved write's receipt. It is suspected while the app may still retry, if a
+//! read that may be the writer's has served it, and if other records may replace it, as heartbeats do.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use super::context::Context;
 use super::exchange::{Bounds, End, Exchange, Read, Route};
 use super::recent_records::{RecentRecords, SavedRecord};
 use super::report::{Description, MISSING_ENTRIES, OpenFact, Report};
-use super::{ARRIVAL_TOLERANCE_US, MILLISECOND_US, RETRY_PERIOD_US, SECOND_US};
+use super::{ARRIVAL_TOLERANCE_US, MILLISECOND_US, RETRY_PERIOD_US, SECOND_US, hash_value};
 use crate::{Finding, FindingName};
 
 /// The app may still retry for this long after an attempt, or for three times its longest pause between attempts.
@@ -33,6 +33,8 @@ struct LostWrite {
     attempts: Vec<Arc<Exchange>>,
     /// When the app may have given up on the first.
     loss_time: Bounds,
+    /// The first was saved, and no `delay_receipt` held its receipt when it ended.
+    was_receipt_due: bool,
     receipt: Option<Receipt>,
     /// The indexes of the records whose kinds are not ignored, by hash.
     indexes: HashMap<Fingerprint, Vec<usize>>,
@@ -43,6 +45,8 @@ struct LostWrite {
     is_operation_repeated: bool,
     /// The app saves one of the records at other times too, as it does a heartbeat.
     is_recurring: bool,
+    /// Those of its records' series in which no other write has a different record.
+    unreplaced_series: BTreeSet<Option<Fingerprint>>,
     /// The first page, draw or proof that may be the writer's, and then any such read or stream.
     lookup: Option<(u64, Arc<Exchange>)>,
     is_read: bool,
@@ -57,7 +61,7 @@ struct LostWrite {
 #[derive(Default)]
 pub(super) struct LostWrites {
     writes: HashMap<u64, LostWrite>,
-    /// The ids of `writes` that may still get a copy, by the hashes of their records and by their operation.
+    /// The ids of `writes` that may still get a copy, by their records' hashes and series, and by their operation.
     ids_by_hash: HashMap<Fingerprint, BTreeSet<u64>>,
     ids_by_operation: HashMap<SmolStr, u64>,
     ids_by_position: BTreeMap<u64, u64>,
@@ -65,6 +69,12 @@ pub(super) struct LostWrites {
     reads: VecDeque<Read>,
     read_start_us: u64,
     recent_records: RecentRecords,
+}
+
+/// A record may replace the others with its kind and key. `None` for a bet or a draw, each of which counts.
+fn identify_series(record: &RecordSummary, context: &Context) -> Option<Fingerprint> {
+    (record.draw.is_none() && !context.settings.is_bet(record))
+        .then(|| hash_value((&record.kind, &record.key)).into())
 }
 
 impl LostWrites {
@@ -84,7 +94,7 @@ impl LostWrites {
     pub fn end_attempt(&mut self, exchange: &Arc<Exchange>, end: &End, write: &Write, context: &Context) {
         let id = exchange.write_id;
         if end.is_outcome_unknown() && !write.is_confirmed && !self.writes.contains_key(&id) {
-            self.add_loss(exchange, end, context);
+            self.add_loss(exchange, end, write, context);
         }
         let Some(lost) = self.writes.get_mut(&id) else { return };
         lost.open_count = write.open_count.saturating_sub(1);
@@ -103,29 +113,34 @@ impl LostWrites {
         }
     }
 
-    fn add_loss(&mut self, exchange: &Arc<Exchange>, end: &End, context: &Context) {
-        let mut indexes = HashMap::<_, Vec<_>>::default();
+    fn add_loss(&mut self, exchange: &Arc<Exchange>, end: &End, write: &Write, context: &Context) {
+        let (mut indexes, mut unreplaced_series) = (HashMap::<_, Vec<_>>::default(), BTreeSet::new());
         for (index, record) in exchange.list_records().iter().enumerate() {
             if !context.settings.is_ignored_kind(&record.kind) {
                 indexes.entry(record.hash).or_default().push(index);
+                unreplaced_series.insert(
+                    identify_series(record, context).filter(|_| exchange.request.operation.is_none()),
+                );
             }
         }
         if indexes.is_empty() {
             return;
         }
+        let was_receipt_due = end.response.receipt.is_some() && end.time_us >= write.receipt_due_us;
         // A gateway notices a disconnect, and its supervisor a crash, at some time after the app has.
-        let is_dated =
-            end.response.status.is_some() || end.response.fault.is_some() && end.response.receipt.is_some();
+        let is_dated = end.response.status.is_some() || end.response.fault.is_some() && was_receipt_due;
         let earliest_us = if is_dated { end.get_time().earliest_us } else { exchange.arrival.earliest_us };
         let mut lost = LostWrite {
             attempts: vec![exchange.clone()],
             loss_time: Bounds { earliest_us, ..end.get_time() },
+            was_receipt_due,
             receipt: None,
             indexes,
             copies: BTreeMap::new(),
             copy_request: None,
             is_operation_repeated: false,
             is_recurring: false,
+            unreplaced_series,
             lookup: None,
             is_read: false,
             is_resolved: false,
@@ -134,15 +149,22 @@ impl LostWrites {
             last_attempt: (exchange.node, end.time_us),
             longest_pause_us: 0,
         };
-        for hash in Vec::from_iter(lost.indexes.keys().copied()) {
-            self.ids_by_hash.entry(hash).or_default().insert(exchange.write_id);
-            let is_lost = |id| id == exchange.write_id || self.writes.contains_key(&id);
-            for record in self
-                .recent_records
+        let is_lost = |id| id == exchange.write_id || self.writes.contains_key(&id);
+        let mut find_records = |hash| {
+            self.recent_records
                 .find_records(hash, context.pause_start_us.is_some(), is_lost)
                 .into_iter()
                 .flatten()
-            {
+        };
+        lost.unreplaced_series.retain(|series| {
+            let mut records = series.iter().flat_map(|series| find_records(*series));
+            !records.any(|record| record.is_recurring || !lost.indexes.contains_key(&record.hash))
+        });
+        for hash in lost.list_hashes() {
+            self.ids_by_hash.entry(hash).or_default().insert(exchange.write_id);
+        }
+        for hash in Vec::from_iter(lost.indexes.keys().copied()) {
+            for record in find_records(hash) {
                 let is_earlier = !lost.add_equal_record(record) && lost.may_be_copy(&record);
                 lost.is_recurring |= is_earlier && (record.is_recurring || !is_lost(record.write_id));
             }
@@ -155,9 +177,9 @@ impl LostWrites {
     fn remove_write(&mut self, id: u64) {
         let Some(lost) = self.writes.remove(&id) else { return };
         lost.receipt.map(|receipt| self.ids_by_position.remove(&receipt.first_position));
-        for hash in lost.indexes.keys() {
-            if self.ids_by_hash.get_mut(hash).is_some_and(|ids| ids.remove(&id) && ids.is_empty()) {
-                self.ids_by_hash.remove(hash);
+        for hash in lost.list_hashes() {
+            if self.ids_by_hash.get_mut(&hash).is_some_and(|ids| ids.remove(&id) && ids.is_empty()) {
+                self.ids_by_hash.remove(&hash);
             }
         }
     }
@@ -189,6 +211,7 @@ impl LostWrites {
         let (exchange, operation) = (saved.exchange, saved.exchange.request.operation.as_ref());
         let create_record = |position, record: &RecordSummary| SavedRecord {
             hash: record.hash,
+            series: identify_series(record, context),
             position,
             height: saved.receipt.height,
             write_id: exchange.write_id,
@@ -209,7 +232,16 @@ impl LostWrites {
         }
         let has_pause = context.pause_start_us.is_some();
         for (_, position, record) in saved.list_records() {
-            self.recent_records.add_record(create_record(position, record), has_pause);
+            let record = create_record(position, record);
+            self.recent_records.add_record(record, has_pause);
+            if let Some(ids) = record.series.and_then(|series| self.ids_by_hash.get_mut(&series)) {
+                ids.retain(|id| {
+                    self.writes.get_mut(id).is_some_and(|lost| {
+                        lost.indexes.contains_key(&record.hash)
+                            || !lost.unreplaced_series.remove(&record.series)
+                    })
+                });
+            }
             let Some(ids) = self.ids_by_hash.get_mut(&record.hash) else { continue };
             let [_, Some(record)] =
                 self.recent_records.find_records(record.hash, has_pause, |id| self.writes.contains_key(&id))
@@ -257,6 +289,10 @@ impl LostWrites {
 }
 
 impl LostWrite {
+    fn list_hashes(&self) -> impl Iterator<Item = Fingerprint> {
+        self.indexes.keys().chain(self.unreplaced_series.iter().flatten()).copied()
+    }
+
     fn count_records(&self) -> usize {
         self.indexes.values().map(Vec::len).sum()
     }
@@ -329,7 +365,7 @@ impl LostWrite {
     fn is_cancelled(&self, context: &Context) -> bool {
         let (End { time_us, response, is_crash, .. }, start_us) =
             (self.get_first_end(), self.attempts[0].arrival.latest_us);
-        let is_brief = *time_us < start_us.saturating_add(MIN_DELAYED_WAIT_US) && response.receipt.is_none();
+        let is_brief = *time_us < start_us.saturating_add(MIN_DELAYED_WAIT_US) && !self.was_receipt_due;
         response.status.is_none()
             && !is_crash
             && self.last_attempt.1 < self.attempts[0].arrival.earliest_us.saturating_add(MIN_TIMEOUT_US)
@@ -408,6 +444,7 @@ impl LostWrite {
             }
         }
         let open_fact = self.find_open_fact(context);
+        let is_replaceable = self.is_recurring || self.unreplaced_series.is_empty();
         if is_duplicated {
             // The copy has replaced the write unless an attempt follows it.
             let is_replaced =
@@ -417,7 +454,7 @@ impl LostWrite {
             add_finding(report, FindingName::DuplicateWrite, copy_fact);
             if copy_fact.is_none()
                 || self.is_read
-                || self.is_recurring
+                || is_replaceable
                 || open_fact.or(retry_fact).is_some()
                 || self.is_cancelled(context)
             {
@@ -425,9 +462,8 @@ impl LostWrite {
             }
         }
         let read_fact = self.is_read.then_some("whether the writer sent a read that served its records");
-        let recurrence_fact = self
-            .is_recurring
-            .then_some("whether the app needs this write, whose records it saves repeatedly");
+        let recurrence_fact = is_replaceable
+            .then_some("whether the app needs this write, since it saves such records at other times too");
         add_finding(
             report,
             FindingName::AbandonedWrite,

@@ -113,7 +113,7 @@ impl Checker {
         report.into_list()
     }
 
-    /// The requests, records and draws in memory, apart from 16 bytes for each draw's id.
+    /// The requests, records and draws in memory, apart from up to 40 bytes for each draw's id and scope.
     pub fn count_retained_items(&self) -> usize {
         self.open_requests.len()
             + self.attempts.count_items()
@@ -244,7 +244,8 @@ impl Checker {
     }
 
     fn apply_receipt(&mut self, exchange: &Arc<Exchange>, receipt: Receipt, time: Bounds, delay_ms: u32) {
-        let is_new = self.attempts.add_receipt(exchange, receipt);
+        let due_us = time.earliest_us.saturating_add(u64::from(delay_ms) * MILLISECOND_US);
+        let is_new = self.attempts.add_receipt(exchange, receipt, due_us);
         let Some(write) = self.attempts.get_write(exchange.write_id) else { return };
         self.lost_writes.locate_write(exchange.write_id, write);
         if !is_new {

@@ -15,6 +15,8 @@ const MIN_RECORD_COUNT: usize = 1 << 16;
 #[derive(Clone, Copy)]
 pub(super) struct SavedRecord {
     pub hash: Fingerprint,
+    /// See `identify_series`.
+    pub series: Option<Fingerprint>,
     pub position: u64,
     pub height: u64,
     pub write_id: u64,
@@ -24,6 +26,7 @@ pub(super) struct SavedRecord {
     /// Its write has a `Wildgate-Operation`.
     pub has_operation: bool,
     /// It follows an equal record whose write had its receipt, which a retry does not. It is set by indexing.
+    /// Under `series`, it means that two writes have had different records.
     pub is_recurring: bool,
 }
 
@@ -49,7 +52,8 @@ impl RecentRecords {
         self.unindexed.push_back(record);
     }
 
-    /// The last two records with `hash`, in order. `is_lost` tells whether the write with an id lacks its receipt.
+    /// The last two records with `hash`, or the last of that series, in order.
+    /// `is_lost` tells whether the write with an id lacks its receipt.
     pub fn find_records(
         &mut self,
         hash: Fingerprint,
@@ -73,6 +77,14 @@ impl RecentRecords {
             self.generations[0].insert(record.hash, record);
             // A lost write's own record must not hide an earlier one.
             self.generations[1].extend(previous.map(|previous| (record.hash, previous)));
+            if let Some(series) = record.series {
+                let previous = self.generations.iter().find_map(|records| records.get(&series));
+                record.is_recurring = previous.is_some_and(|previous| {
+                    previous.is_recurring
+                        || (previous.write_id != record.write_id && previous.hash != record.hash)
+                });
+                self.generations[0].insert(series, record);
+            }
         }
         [1, 0].map(|index| self.generations[index].get(&hash).copied())
     }

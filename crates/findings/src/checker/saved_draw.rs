@@ -14,7 +14,7 @@ use super::bets::Bet;
 use super::context::Context;
 use super::exchange::{Bounds, End, Exchange};
 use super::report::{Description, MISSING_ENTRIES, OpenFact, Report};
-use super::{ARRIVAL_TOLERANCE_US, MILLISECOND_US, SECOND_US};
+use super::{ARRIVAL_TOLERANCE_US, MILLISECOND_US, RETRY_PERIOD_US, SECOND_US};
 use crate::{Finding, FindingName};
 
 /// A draw is overdue this long after it is saved and its round is due, or half as long once the next round is due.
@@ -137,6 +137,18 @@ impl SavedDraw {
     /// The latest time at which it became ready.
     pub fn get_ready_time(&self) -> u64 {
         self.readiness.map_or(u64::MAX, |readiness| readiness.time.latest_us)
+    }
+
+    /// A draw whose round was ready before it was saved waits only for its cutoff, which no entry dates.
+    pub fn may_wait_for_cutoff(&self) -> bool {
+        !self.waits.has_outcome
+            && self.readiness.is_some_and(|readiness| readiness.height <= self.record.height)
+    }
+
+    /// It is pending at `time`, and may stay so until a response says otherwise.
+    pub fn extend_wait(&mut self, time: Bounds) {
+        let time = Bounds { latest_us: time.latest_us.saturating_add(RETRY_PERIOD_US), ..time };
+        self.readiness = self.readiness.map(|readiness| Readiness { time, ..readiness });
     }
 
     pub fn add_successor(&mut self, second: &SavedDraw, arrival: Bounds, earliest_us: u64) {

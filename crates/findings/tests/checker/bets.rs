@@ -299,6 +299,23 @@ fn refusal_explains_no_bet_once_its_write_is_saved_on_any_gateway() {
 }
 
 #[test]
+fn one_retry_does_not_use_up_the_refusals_of_two_equal_bets() {
+    for is_keyed in [false, true] {
+        let mut trace = Trace::new();
+        trace.refuse_records(is_keyed.then_some("first"), &create_bets(&[1]));
+        trace.node = OTHER_GATEWAY;
+        trace.refuse_records(is_keyed.then_some("second"), &create_bets(&[1]));
+        trace.save_record(create_draw("a", 2));
+        for node in [GATEWAY, OTHER_GATEWAY] {
+            trace.node = node;
+            trace.save_record(create_bet("t", 1));
+            trace.advance_time(3_000);
+        }
+        assert_eq!(trace.finish_app(), [(Suspected, BetAfterDraw, vec![0, 1, 2])], "is_keyed={is_keyed}");
+    }
+}
+
+#[test]
 fn unparsed_refusal_may_be_the_first_attempt_of_a_bet() {
     for (key, expected) in [(Some("bet"), None), (None, Some(Suspected))] {
         let mut trace = Trace::new();
@@ -312,7 +329,7 @@ fn unparsed_refusal_may_be_the_first_attempt_of_a_bet() {
 #[test]
 fn bet_among_thousands_of_draws_is_judged_exactly() {
     for is_late in [false, true] {
-        let (mut trace, mut sent) = (Trace::new(), None);
+        let (mut trace, mut sent) = (Trace::with_settings(json!({"scope": "/hand"})), None);
         trace.has_periodic_rounds = false;
         for round in 1..=2_000 {
             let mut send_bet = |trace: &mut Trace, is_due| {
@@ -377,19 +394,27 @@ fn ticket_of_a_scheduled_lottery_is_late_only_once_its_round_is_due() {
 }
 
 #[test]
-fn draw_on_a_round_that_is_ready_is_pending_only_while_a_gateway_says_so() {
-    for (is_pending, expected) in [(false, None), (true, Some(Proven))] {
+fn draw_on_a_round_that_is_ready_may_be_pending_until_a_gateway_says_otherwise() {
+    for (is_read_first, pending_positions, expected) in [
+        (true, &[][..], None),
+        (false, &[], Some(Suspected)),
+        (true, &[0], Some(Suspected)),
+        (false, &[0], Some(Proven)),
+    ] {
         let mut trace = Trace::new();
         let sent = trace.send_write(None, &[create_draw("a", 1)]);
         trace.change_request(|request| {
             request.write.as_mut().unwrap().records[0].draw.as_mut().unwrap().timing.is_ready = true
         });
         trace.complete_write(sent);
-        let sent = trace.send_write(None, &create_bets(&[1]));
-        trace.serve_read("/v1/draws/0", 0..1, &Vec::from_iter(is_pending.then_some(0)));
-        trace.complete_write(sent);
+        is_read_first.then(|| trace.serve_read("/v1/draws/0", 0..1, pending_positions));
+        trace.save_record(create_bet("t", 1));
+        trace.advance_time(100);
+        (!is_read_first).then(|| trace.serve_read("/v1/draws/0", 0..1, pending_positions));
+        trace.advance_time(100);
+        trace.read_outcome(0);
         trace.save_record(create_bet("t", 2));
-        assert_eq!(trace.finish_app(), list_late_bet(expected));
+        assert_eq!(trace.finish_app(), list_late_bet(expected), "{is_read_first} {pending_positions:?}");
     }
 }
 
@@ -416,6 +441,46 @@ fn bet_on_another_hand_of_one_key_is_only_suspected_without_a_scope() {
         trace.save_record(change_field(create_draw("a", 2), "/data", json!({"hand": 1})));
         trace.save_record(create_bet("t", json!({"hand": 2})));
         assert_eq!(trace.exit_app(), list_late_bet(expected));
+    }
+}
+
+#[test]
+fn bet_on_a_key_with_several_draws_is_only_suspected_without_a_scope() {
+    for (scope, level) in [(json!(null), Suspected), (json!("/hand"), Proven)] {
+        for late_hand in 0..2 {
+            let mut trace = Trace::with_settings(json!({"scope": scope}));
+            trace.has_periodic_rounds = false;
+            for hand in 0..2 {
+                let data = json!({"hand": hand});
+                trace.save_record(change_field(
+                    create_draw(&hand.to_string(), hand + 1),
+                    "/data",
+                    data.clone(),
+                ));
+                (hand == late_hand).then(|| trace.save_record(create_bet("t", data)));
+                trace.commit_round(hand + 1);
+                trace.finish_app();
+            }
+            assert_eq!(trace.exit_app(), [(level, BetAfterDraw, vec![late_hand, late_hand + 1])]);
+        }
+    }
+}
+
+#[test]
+fn bet_that_is_older_than_a_forgotten_draw_on_its_key_is_suspected() {
+    for (key, max_age_ms, is_suspected) in [("t", 5_500, true), ("t", 4_500, false), ("u", 5_500, false)] {
+        let mut trace = Trace::new();
+        let create_other = |index: u32| change_field(create_draw("a", 3), "/key", json!(index.to_string()));
+        trace.save_records(None, &Vec::from_iter((0..10_000).map(create_other)));
+        trace.save_record(create_draw("a", 2));
+        trace.advance_time(1_000);
+        trace.commit_round(2);
+        trace.advance_time(5_000);
+        let sent = trace.send_write(None, &[create_bet(key, 1)]);
+        trace.change_request(|request| request.max_age_us = max_age_ms * 1_000);
+        trace.complete_write(sent);
+        let expected = Vec::from_iter(is_suspected.then_some((Suspected, BetAfterDraw, vec![10_001])));
+        assert_eq!(trace.finish_app(), expected, "{key} {max_age_ms}");
     }
 }
 

@@ -355,8 +355,13 @@ impl Model {
     }
 }
 
+/// A scope declares that a bet belongs to the pending draw on its key.
+fn create_checker() -> Checker {
+    Checker::new(FindingSettings { scope: vec!["/hand".into()], ..FindingSettings::default() }, 1)
+}
+
 fn check_trace(entries: &[Entry]) -> FindingList {
-    let mut checker = Checker::new(FindingSettings::default(), 1);
+    let mut checker = create_checker();
     entries.iter().for_each(|entry| checker.push_entry(entry.clone()));
     checker.advance_watermark(entries.last().unwrap().time_us);
     checker.list_findings(None, true).0
@@ -400,8 +405,7 @@ fn each_defect_is_proven_under_random_faults() {
 fn any_split_of_a_trace_gives_the_same_findings() {
     for seed in 0..200 {
         let entries = generate_defective_trace(seed);
-        let (mut random, mut checker) =
-            (ChaCha8Rng::seed_from_u64(seed), Checker::new(FindingSettings::default(), 1));
+        let (mut random, mut checker) = (ChaCha8Rng::seed_from_u64(seed), create_checker());
         let mut queues = [0, 1]
             .map(|index| entries.iter().filter(move |entry| entry.node == Node::Gateway(index)).peekable());
         while queues.iter_mut().any(|queue| queue.peek().is_some()) {

@@ -168,6 +168,20 @@ fn brief_attempt_is_a_cancellation_although_a_fault_holds_it() {
 }
 
 #[test]
+fn brief_attempt_is_a_cancellation_although_a_fault_delays_its_receipt() {
+    // After the delay, only another fault can have ended the attempt with a receipt.
+    for (wait_ms, expected) in [(50, vec![]), (101, list_abandoned(Proven))] {
+        let mut trace = Trace::new();
+        let sent = trace.send_write(Some("first"), &create_bets(&[1]));
+        let receipt = trace.commit_write(sent);
+        trace.add_entry(GATEWAY, Event::Saved { request: sent.1, receipt, receipt_delay_ms: 100 });
+        trace.advance_time(wait_ms);
+        trace.lose_response(sent, receipt);
+        assert_eq!(trace.finish_app(), expected, "wait_ms={wait_ms}");
+    }
+}
+
+#[test]
 fn duplicate_needs_every_record_again() {
     let list_findings = |lost: &[u32], copies: &[u32]| {
         let (mut trace, _) = lose_first_bets(lost);
@@ -273,6 +287,47 @@ fn heartbeats_are_only_suspected() {
         }
         let findings = trace.finish_app();
         assert!(matches!(&findings[..], [(Suspected, other, _)] if *other == name), "{findings:?}");
+    }
+}
+
+#[test]
+fn write_that_another_with_its_kind_and_key_may_replace_is_only_suspected() {
+    for (kind, other_key, operation, level) in [
+        ("heartbeat", "house", None, Suspected),
+        ("heartbeat", "other", None, Proven),
+        ("heartbeat", "house", Some("beat"), Proven),
+        ("bet", "house", None, Proven),
+    ] {
+        for lost_index in 0..2 {
+            let mut trace = Trace::new();
+            for index in 0..2 {
+                let create_record = |key| json!({"kind": kind, "key": key, "data": index});
+                trace.operation = operation.filter(|_| index == lost_index);
+                match index == lost_index {
+                    true => trace.lose_records(None, &[create_record("house")]),
+                    false => trace.save_record(create_record(other_key)),
+                };
+                trace.advance_time(1_000);
+            }
+            let expected = [(level, AbandonedWrite, vec![lost_index])];
+            assert_eq!(trace.finish_app(), expected, "{kind} {other_key} {operation:?}");
+        }
+    }
+}
+
+#[test]
+fn copy_of_a_replaceable_record_is_a_duplicate_but_not_abandoned() {
+    for (is_concurrent, level) in [(false, Proven), (true, Suspected)] {
+        let (mut trace, create_payout) = (Trace::new(), |data| json!({"kind": "payout", "data": data}));
+        trace.save_record(create_payout(0));
+        let sent = trace.send_write(None, &[create_payout(1)]);
+        let receipt = trace.commit_write(sent);
+        trace.advance_time(2_000);
+        is_concurrent.then(|| trace.save_record(create_payout(1)));
+        trace.disconnect_request(sent);
+        trace.report_saved(sent, receipt);
+        (!is_concurrent).then(|| trace.save_record(create_payout(1)));
+        assert_eq!(trace.finish_app(), [(level, DuplicateWrite, vec![1, 2])]);
     }
 }
 
