@@ -72,6 +72,17 @@ The twelve large crates at the end of the graph also got 16 codegen units, with 
 | With both changes | 117 | 27 |
 
 Each is one build beside other builds, and the first had more of them, so the ratio of 42% is approximate. The two changes were not timed separately.
+
+The goal was 60% of 0.4.0's wall time, and **it is met, at 48%**. These are one clean build each on an otherwise idle 32-core machine, with the crates already downloaded:
+
+| Clean `cargo build --release` | Wall (s) | User CPU (s) | System CPU (s) |
+|---|---|---|---|
+| 0.4.0 | 233 | 951 | 94 |
+| `e6189c2` | 111 | 995 | 203 |
+
+The total CPU time rose by 15%, so a machine with few cores may wait longer than before; that was not measured. Under `hostile`, these two binaries took
+36.8, 38.3 and 41.9 ms (0.4.0) and 36.0, 38.1 and 38.1 ms of CPU time per block.
+
 The remaining chain is `syn`, `ark-ff`, `wildgate-types`, `wildgate-findings`, `wildgate-node`, `wildgate-supervisor` and the binary.
 
 More codegen units were expected to cost run time, as they had without LTO. They did not. In five runs of both binaries at once on 4 cores, with 31 validators

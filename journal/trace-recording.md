@@ -79,9 +79,28 @@ The hole cards had that suspected finding in 19. The 20 seeds were not repeated 
 
 In a profile of the gateway, the recording with its `TCP_INFO` has 4% of the samples, and the observers had 5%.
 
-**The goal of 0.06 cores at 50,000 requests/s is missed:** the supervisor would take about 0.3 under these conditions. The microbenchmark's 0.2 µs for the checker had its tables in the cache, and allocated nothing.
+The goal was 0.06 cores at 50,000 requests/s, and the supervisor would take about 0.3 under these conditions. The microbenchmark's 0.2 µs for the checker had its tables in the cache, and allocated nothing.
 The first collector decoded a whole drain, sorted it and passed it on, at 8.4 and 7.8 µs. Sorting only times and offsets, and decoding 16 entries at a time, gave the figures above. About four fifths of the rest are the checker's
 tables and their allocations. These figures precede any later work on the checker.
+
+### At the full rate
+
+`wildgate bench --validators 4 --workload single --rate 50000 --duration 16s --cores 0-3`, on an otherwise idle 32-core machine, with the two release builds in turn.
+Every run saved all 800,000 records. Each cell lists the three runs in their order. The supervisor's figure is its user and system time in `/proc/PID/stat`, over the middle 14 s of the load.
+
+| | 0.4.0 | `e6189c2` |
+|---|---|---|
+| Supervisor (cores) | 0.008, 0.009, 0.008 | 0.173, 0.166, 0.155 |
+| Gateway (cores) | 2.66, 2.75, 2.39 | 2.46, 2.50, 2.27 |
+| All processes (cores) | 2.84, 2.93, 2.56 | 2.80, 2.83, 2.58 |
+| p99 (ms) | 237, 178, 109 | 278, 148, 104 |
+| Memory (MiB) | 138, 144, 121 | 176, 169, 162 |
+| Disk (MiB) | 342, 340, 340 | 402, 401, 405 |
+
+**The goal of 0.06 cores is still missed.** The supervisor takes 0.15 to 0.17 cores more than in 0.4.0, which is about 3 µs per request, and nearly nine tenths of its time are user time. That excludes the recording
+in the gateway, which these runs do not separate from the gateway's other changes. The gateway took 0.12 to 0.25 cores less in each pair of runs, so the network's total did not rise.
+
+Under `hostile`, at 20,000 records/s, the supervisor took 0.034 to 0.037 cores, against 0.025 to 0.030 in 0.4.0.
 
 ## What went wrong
 
