@@ -97,6 +97,7 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 - [report-chart](report-chart.md): One server-side chart for the dashboard and the report
 - [platform-fit](platform-fit.md): CommonJS, mapped ports, forks, process limits, licenses, and the dashboard's moving rows
 - [sdk-design](sdk-design.md): Bulk writes, 64-bit integers, retries and process lifetime in the SDKs
+- [csharp-sdk](csharp-sdk.md): A C# SDK on the standard library, and one set of conformance cases for all SDKs
 - [build-time](build-time.md): The time of a build from source, and the packages
 
 ## Checking Wildgate

@@ -41,3 +41,10 @@ build_portable_binary() {
         cargo rustc --locked --profile "$profile" --target "$target" --package wildgate --bin wildgate -- "${@:3}"
     install -D "$target_directory/$target/${profile/#dev/debug}/wildgate" "$output_path"
 }
+
+# run_dotnet ARGUMENT...: it contacts no host, and leaves no build server running.
+run_dotnet() {
+    DOTNET_CLI_TELEMETRY_OPTOUT=1 DOTNET_CLI_WORKLOAD_UPDATE_NOTIFY_DISABLE=1 DOTNET_NOLOGO=1 DOTNET_LTTNG=0 \
+        DOTNET_GENERATE_ASPNET_CERTIFICATE=false DOTNET_ADD_GLOBAL_TOOLS_TO_PATH=false \
+        MSBUILDDISABLENODEREUSE=1 UseSharedCompilation=false dotnet "$@"
+}

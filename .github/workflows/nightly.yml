@@ -14,7 +14,7 @@ jobs:
     strategy:
       fail-fast: false
       matrix:
-        stages: [rust, python typescript, regressions, intermittent benchmarks]
+        stages: [rust, python typescript, csharp conformance, regressions, intermittent benchmarks]
     runs-on: ubuntu-24.04
     timeout-minutes: 300
     steps:

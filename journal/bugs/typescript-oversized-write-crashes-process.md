@@ -5,4 +5,4 @@
 - **Cause:** The upload failed after the response, on a socket without an error listener.
 - **Fix:** Each socket keeps a listener, and all SDKs refuse a body over 16 MiB with 413 before sending it.
 - **Cost:** None.
-- **Tests:** "an oversized write is refused without a request" in `http.test.ts`.
+- **Tests:** "an oversized write is refused without a request" in `tests/conformance/cases/writes.toml`.

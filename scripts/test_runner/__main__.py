@@ -20,7 +20,7 @@ from resources import DURATIONS_HEADER, DURATIONS_PATH, Measurement, assign_reso
 from scheduler import CoreGroup, run_queue, split_cores
 from suites import collect_jobs, list_suites
 
-DEFAULT_STAGES = ["lint", "rust", "python", "typescript", "packages", "regressions"]
+DEFAULT_STAGES = ["lint", "rust", "python", "typescript", "csharp", "conformance", "packages", "regressions"]
 NIGHTLY_STAGES = ["intermittent", "benchmarks"]
 DEFAULT_SEED = 1
 LAST_DURATIONS_PATH = OUTPUT_DIRECTORY / "durations.tsv"

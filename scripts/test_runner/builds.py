@@ -10,8 +10,8 @@ RELEASE_0_2_PATH = TARGET_DIRECTORY / "releases" / RELEASE_0_2_COMMIT / "wildgat
 OPTIMIZED_BINARY_PATH = TARGET_DIRECTORY / "optimized/wildgate"
 PACKAGE_DIRECTORY = TARGET_DIRECTORY / "optimized/packages"
 REGRESSION_STAGES = {"regressions", "intermittent", "benchmarks"}
-SDK_STAGES = {"lint", "python", "typescript", "packages", *REGRESSION_STAGES}
-PROCESS_STAGES = {"rust", "python", "typescript", *REGRESSION_STAGES}
+SDK_STAGES = {"lint", "python", "typescript", "csharp", "conformance", "packages", *REGRESSION_STAGES}
+PROCESS_STAGES = {"rust", "python", "typescript", "csharp", *REGRESSION_STAGES}
 
 
 def list_build_jobs(stages: Collection[str], needs_optimized_binary: bool) -> list[Job]:
@@ -26,15 +26,17 @@ def list_build_jobs(stages: Collection[str], needs_optimized_binary: bool) -> li
 
     if needs_optimized_binary:
         add_step(PROCESS_STAGES, "build_optimized_binary", OPTIMIZED_BINARY_PATH)
-    add_step({"rust"}, "build_rust_tests")
+    add_step({"rust", "conformance"}, "build_rust_tests")
     add_step(SDK_STAGES, "install_python_tools")
     add_step(SDK_STAGES, "build_typescript_sdk")
+    add_step({"lint", "csharp", "conformance"}, "build_csharp")
     add_step({"packages"}, "install_cargo_about")
     package_prerequisites = ["build_optimized_binary", "build_typescript_sdk", "install_cargo_about"]
     add_step({"packages"}, "build_packages", PACKAGE_DIRECTORY, after=package_prerequisites)
     add_step({"lint"}, "check_rust")
     add_step({"lint"}, "check_python", after=["install_python_tools"])
     add_step({"lint"}, "check_typescript", after=["build_typescript_sdk"])
+    add_step({"lint"}, "check_csharp", after=["build_csharp"])
     add_step({"lint"}, "check_workflows")
     if needs_optimized_binary:
         add_step({"regressions"}, "build_earlier_release", RELEASE_0_2_COMMIT, RELEASE_0_2_PATH)

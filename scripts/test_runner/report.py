@@ -17,7 +17,7 @@ MESSAGE_LINE_COUNT = 14
 TAIL_LINE_COUNT = 20
 SUMMARY_PATTERNS = {
     Kind.LIBTEST: re.compile(r"^test result: .*", re.MULTILINE),
-    Kind.PYTEST: re.compile(r"^\d+ \w+(?:, \d+ \w+)* in [\d.]+s.*(?=\n*\Z)", re.MULTILINE),
+    Kind.PYTEST: re.compile(r"^\d+ \w+(?:, \d+ (?:subtests )?\w+)* in [\d.]+s.*(?=\n*\Z)", re.MULTILINE),
     Kind.TAP: re.compile(r"^# (?:pass|fail|cancelled|skipped|todo) \d+$", re.MULTILINE),
 }
 OUTCOME_WORDS = {

@@ -11,6 +11,13 @@ build_typescript_sdk() {
     npm run --silent build
 }
 
+# The build also runs the analyzers, whose warnings are errors.
+build_csharp() {
+    if command -v dotnet >/dev/null; then
+        run_dotnet build sdks/csharp --configuration Release --verbosity quiet
+    fi
+}
+
 build_rust_tests() {
     cargo test --locked --workspace --no-run
 }
@@ -56,13 +63,21 @@ check_python() {
     .venv/bin/ruff check
     # Tests need no annotations. Each directory is checked by itself, because their module names repeat.
     local directory
-    for directory in sdks/python scripts tests/history_check $(dirname examples/*/*.py | sort -u); do
+    for directory in sdks/python scripts tests/conformance tests/history_check $(dirname examples/*/*.py | sort -u); do
         MYPYPATH=scripts/test_runner .venv/bin/mypy --exclude '(^|/)(test_[^/]*|conftest)\.py$' "$directory"
     done
 }
 
 check_typescript() {
     npm run --silent lint
+}
+
+check_csharp() {
+    if command -v dotnet >/dev/null; then
+        run_dotnet format sdks/csharp --verify-no-changes --no-restore
+    else
+        echo "skipped: the C# code is not checked, because dotnet is not on PATH"
+    fi
 }
 
 check_workflows() {

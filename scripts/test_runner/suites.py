@@ -17,6 +17,8 @@ from jobs import REPOSITORY, Execution, Job, Kind
 PYTEST_COMMAND = [str(REPOSITORY / ".venv/bin/python"), "-m", "pytest", "--color=no"]
 PYTEST_COMMAND += ["--disable-plugin-autoload", "-p", "timeout", "-p", "wildgate", "-p", "no:cacheprovider"]
 PYTEST_TIMEOUT_S = 900
+# Each has the directory of its name in tests/.
+DIRECTORY_STAGES = {"conformance", "csharp", "packages", "regressions"}
 
 
 class CollectionError(Exception):
@@ -90,7 +92,7 @@ def list_suites(stages: Collection[str]) -> dict[str, Callable[[], list[Job]]]:
     for directory in sorted(
         {"sdks/python", *(f"tests/{path.parent.name}" for path in REPOSITORY.glob("tests/*/*.py"))}
     ):
-        stage = {"tests/packages": "packages", "tests/regressions": "regressions"}.get(directory, "python")
+        stage = Path(directory).name if Path(directory).name in DIRECTORY_STAGES else "python"
         if stage in stages or (stage == "regressions" and not REGRESSION_STAGES.isdisjoint(stages)):
             suites[directory] = functools.partial(list_pytest_jobs, directory, stage)
     return suites

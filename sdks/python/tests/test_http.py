@@ -1,4 +1,4 @@
-"""The retry rules against a mock gateway, with the responses that a proxy may give."""
+"""The retry rules against a mock gateway, beyond the cases in tests/conformance."""
 
 import email.utils
 import io
@@ -74,59 +74,11 @@ def serve_responses(*responses: str, **client_options: Any) -> Iterator[tuple[Cl
         yield Client(url, **client_options), requests
 
 
-@pytest.mark.parametrize(
-    ("response", "is_unknown"),
-    [
-        ("408 Request Timeout\r\n\r\n", False),
-        ("429 Too Many Requests\r\nRetry-After: soon\r\n\r\n", False),
-        ("503 Service Unavailable\r\nContent-Type: application/problem+json\r\n\r\n[]", False),
-        ("502 Bad Gateway\r\n\r\n<html>", True),
-        ("504 Gateway Timeout\r\n\r\n{}", True),
-        ("200 OK\r\nContent-Length: 100\r\n\r\n{", True),
-        (CLOSE, True),
-        (HANG, True),
-    ],
-)
-def test_resend_is_the_same_request_and_allows_late_only_after_an_unknown_result(
-    response: str, is_unknown: bool, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr("wildgate._retry.FIRST_ATTEMPT_TIMEOUT_S", 2)
-    with serve_responses(response, RECEIPT, token="write", instance_id="7") as (client, requests):
-        assert client.submit_records([BET])["first_position"] == 5
-    first, second = requests
-    assert (first.path, second.path) == ("/v1/records", "/v1/records?allow_late=true" if is_unknown else "/v1/records")
-    first_age_ms, second_age_ms = (parse_call_header(request)["age_ms"] for request in requests)
-    assert second_age_ms >= first_age_ms + 20
-    del first.headers["Wildgate-Call"], second.headers["Wildgate-Call"]
-    assert (first.headers, first.body) == (second.headers, second.body)
-    assert first.headers.items() >= {("Authorization", "Bearer write"), ("Wildgate-Instance", "7")}
-    assert first.headers["Idempotency-Key"]
-
-
-@pytest.mark.parametrize("failure", [CLOSE, "503 Unavailable\r\nRetry-After: 60\r\n\r\n", "504 Timeout\r\n\r\n"])
-def test_write_fails_over_at_once_and_later_calls_stay(failure: str) -> None:
-    with serve_gateway(failure) as (first_url, first), serve_gateway(RECEIPT, RECEIPT) as (second_url, second):
-        client = Client(first_url, gateway_urls=[first_url + "/", second_url], timeout_s=30)
-        assert client.submit_records([BET]) == client.submit_records([BET])
-    assert first[0].headers["Idempotency-Key"] == second[0].headers["Idempotency-Key"]
-
-
 def test_client_obeys_retry_after_once_all_gateways_have_failed() -> None:
     refusal = "503 Unavailable\r\nRetry-After: 1\r\n\r\n"
     with serve_gateway(refusal, RECEIPT) as (first_url, first), serve_gateway(CLOSE) as (second_url, _):
         Client(first_url, gateway_urls=[second_url]).submit_records([BET])
     assert parse_call_header(first[1])["age_ms"] >= 1000
-
-
-def test_read_after_failover_waits_for_the_height_of_the_receipt() -> None:
-    behind, current = (f'200 OK\r\n\r\n{{"committed_height": {height}}}' for height in (1, 2))
-    with (
-        serve_gateway(RECEIPT, CLOSE, CLOSE) as (first_url, _),
-        serve_gateway(behind, current, '200 OK\r\n\r\n{"position": 5}') as (second_url, second),
-    ):
-        client = Client(first_url, gateway_urls=[second_url])
-        assert client.get_draw(client.submit_records([BET])["first_position"])["position"] == 5
-    assert [request.path for request in second] == ["/readyz", "/readyz", "/v1/draws/5"]
 
 
 def test_headers_name_the_client_the_operation_and_the_height_before_the_call() -> None:
@@ -162,15 +114,6 @@ def test_retry_after_may_be_a_date() -> None:
 def test_response_of_another_server_is_an_error(response: str, message: str) -> None:
     with serve_responses(response) as (client, _), pytest.raises(WildgateError, match=message):
         client.submit_records([BET])
-
-
-def test_draw_changes_its_round_only_after_a_refusal() -> None:
-    with serve_responses(create_status(3), ROUND_DUE, create_status(4), CLOSE, RECEIPT) as (client, requests):
-        assert client.submit_draw(BET, "hand-1", {"type": "shuffle", "size": 2, "count": 1}) == 5
-    writes = [
-        (json.loads(body)["records"][0]["draw"]["round"], "allow_late" in path) for path, _, body in requests if body
-    ]
-    assert writes == [(3, False), (4, False), (4, True)]
 
 
 def test_draw_goes_on_after_one_refused_attempt_that_took_a_third_of_its_timeout() -> None:
@@ -267,13 +210,6 @@ def test_interrupted_batches_report_too_few_records() -> None:
             client.submit_in_batches(generate_records(3, KeyboardInterrupt()), idempotency_key="import")
         with pytest.raises(UnknownOutcomeError):
             client.submit_in_batches(generate_records(2, OSError("the source failed")), idempotency_key="import")
-
-
-def test_refused_repeat_of_a_partial_write_is_an_unknown_outcome() -> None:
-    with serve_responses(*[RECEIPT, UNAUTHORIZED] * 2, UNAUTHORIZED) as (client, _):
-        for key in None, "import", "import":
-            with pytest.raises(UnknownOutcomeError if key else PartialWriteError):
-                client.submit_in_batches([LARGE_BET] * 2, idempotency_key=key)
 
 
 def test_concurrent_receipt_keeps_the_other_call_unresolved(monkeypatch: pytest.MonkeyPatch) -> None:

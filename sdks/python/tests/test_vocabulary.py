@@ -17,7 +17,7 @@ def list_names(definition: Any) -> set[str]:
     )
 
 
-def test_python_and_typescript_have_every_fault_type_field_and_behavior() -> None:
+def test_sdks_have_every_fault_type_field_and_behavior() -> None:
     definitions = json.loads(run_command("schema"))["$defs"]
     fault_types, behaviors = list_names(definitions["FaultType"]), list_names(definitions["Behavior"])
     fields = set(definitions["Fault"]["properties"]) - SCENARIO_ONLY_FIELDS
@@ -26,6 +26,10 @@ def test_python_and_typescript_have_every_fault_type_field_and_behavior() -> Non
     assert {"type", *FaultOptions.__annotations__} == fields
     typescript = (Path(__file__).parents[2] / "typescript/src/faults.ts").read_text()
     assert set(re.findall(r"\w+", typescript)) >= fault_types | behaviors | fields
+    csharp = (Path(__file__).parents[2] / "csharp/src/Faults.cs").read_text()
+    assert set(re.findall(r"\w+", csharp)) >= {
+        name.title().replace("_", "") for name in fault_types | behaviors | fields
+    }
 
 
 def test_python_and_typescript_have_every_finding_name() -> None:

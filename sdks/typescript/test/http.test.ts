@@ -1,4 +1,4 @@
-/** The retry rules against a mock gateway, with the responses that a proxy may give. */
+/** The retry rules against a mock gateway, beyond the cases in tests/conformance. */
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
@@ -34,66 +34,6 @@ async function serveResponses(context: TestContext, responses: string[], timeout
 function parseCallField(request: { headers: IncomingHttpHeaders } | undefined, name: string): number {
   return Number(new RegExp(`${name}=(\\d+)`).exec(String(request?.headers["wildgate-call"]))?.[1]);
 }
-
-for (const [response, isUnknown] of [
-  ["408 Request Timeout\r\n\r\n", false],
-  ["429 Too Many Requests\r\nRetry-After: soon\r\n\r\n", false],
-  ["503 Service Unavailable\r\nContent-Type: application/problem+json\r\n\r\nnull", false],
-  ["502 Bad Gateway\r\n\r\n<html>", true],
-  ["504 Gateway Timeout\r\n\r\n{}", true],
-  ["200 OK\r\nContent-Length: 100\r\n\r\n{", true],
-  [CLOSE, true],
-  [HANG, true],
-] as const) {
-  test(`the resend after ${JSON.stringify(response)} is the same, with allow_late ${isUnknown}`, async (context) => {
-    const { client, requests } = await serveResponses(context, [response, RECEIPT]);
-    assert.equal((await client.submitRecords([BET])).first_position, 5);
-    const [first, second] = requests;
-    assert.equal(first?.path, "/v1/records");
-    assert(parseCallField(second, "age_ms") >= parseCallField(first, "age_ms") + 20);
-    for (const request of requests) delete request.headers["wildgate-call"];
-    assert.deepEqual(second, { ...first, path: isUnknown ? "/v1/records?allow_late=true" : "/v1/records" });
-    assert.deepEqual(
-      [first.headers.authorization, first.headers["wildgate-instance"]],
-      ["Bearer write", "7"],
-    );
-    assert(first.headers["idempotency-key"]);
-    assert.equal(first.headers["user-agent"], "wildgate-sdk");
-  });
-}
-
-for (const failure of [CLOSE, "503 Unavailable\r\nRetry-After: 60\r\n\r\n", "504 Timeout\r\n\r\n"]) {
-  test(`a write fails over at once after ${JSON.stringify(failure)}, and later calls stay`, async (context) => {
-    const first = await serveResponses(context, [failure]);
-    const second = await serveResponses(context, [RECEIPT, RECEIPT]);
-    const client = new Client(first.url, { gatewayUrls: [`${first.url}/`, second.url], timeoutMs: 30_000 });
-    assert.deepEqual(await client.submitRecords([BET]), await client.submitRecords([BET]));
-    assert.deepEqual([first.requests.length, second.requests.length], [1, 2]);
-    assert.equal(
-      first.requests[0]?.headers["idempotency-key"],
-      second.requests[0]?.headers["idempotency-key"],
-    );
-  });
-}
-
-test("a client obeys Retry-After once all gateways have failed", async (context) => {
-  const first = await serveResponses(context, ["503 Unavailable\r\nRetry-After: 1\r\n\r\n", RECEIPT]);
-  const second = await serveResponses(context, [CLOSE]);
-  await new Client(first.url, { gatewayUrls: [second.url] }).submitRecords([BET]);
-  assert(parseCallField(first.requests[1], "age_ms") >= 990);
-});
-
-test("a read after a failover waits for the height of the receipt", async (context) => {
-  const statuses = [1, 2].map((height) => `200 OK\r\n\r\n{"committed_height": ${height}}`);
-  const first = await serveResponses(context, [RECEIPT, CLOSE, CLOSE]);
-  const second = await serveResponses(context, [...statuses, '200 OK\r\n\r\n{"position": 5}']);
-  const client = new Client(first.url, { gatewayUrls: [second.url] });
-  assert.equal((await client.getDraw((await client.submitRecords([BET])).first_position)).position, 5);
-  assert.deepEqual(
-    second.requests.map(({ path }) => path),
-    ["/readyz", "/readyz", "/v1/draws/5"],
-  );
-});
 
 test("headers name the client, the operation and the height before the call", async (context) => {
   const { url, requests } = await serveResponses(context, [
@@ -154,21 +94,6 @@ test("the response of another server is an error", async (context) => {
   const { client } = await serveResponses(context, responses);
   await assert.rejects(client.submitRecords([BET]), /HTTP 301.*\/moved/);
   await assert.rejects(client.submitRecords([BET]), /<html>.*expected JSON/);
-});
-
-test("a draw changes its round only after a refusal", async (context) => {
-  const createStatus = (round: number) => `200 OK\r\n\r\n{"next_draw_round": ${round}}`;
-  const responses = [createStatus(3), ROUND_DUE, createStatus(4), CLOSE, RECEIPT];
-  const { client, requests } = await serveResponses(context, responses);
-  assert.equal(await client.submitDraw(BET, "hand-1", { type: "shuffle", size: 2, count: 1 }), 5);
-  const writes = requests
-    .filter(({ body }) => body)
-    .map(({ path, body }) => [(JSON.parse(body) as { records: LogRecord[] }).records[0]?.draw?.round, path]);
-  assert.deepEqual(writes, [
-    [3, "/v1/records"],
-    [4, "/v1/records"],
-    [4, "/v1/records?allow_late=true"],
-  ]);
 });
 
 test("a draw with only refused attempts is not an unknown result", async (context) => {
@@ -319,20 +244,6 @@ for (const recordCount of [0, 2]) {
   });
 }
 
-test("a refused repeat of a partial write is an unknown outcome", async (context) => {
-  const { client } = await serveResponses(context, [
-    RECEIPT,
-    UNAUTHORIZED,
-    RECEIPT,
-    UNAUTHORIZED,
-    UNAUTHORIZED,
-  ]);
-  for (const idempotencyKey of [undefined, "import", "import"]) {
-    const name = idempotencyKey ? "UnknownOutcomeError" : "PartialWriteError";
-    await assert.rejects(client.submitInBatches(LARGE_BETS, { idempotencyKey }), { name });
-  }
-});
-
 test("a concurrent receipt keeps the other call unresolved", async (context) => {
   const { client } = await serveResponses(context, [
     "504 Timeout\r\nRetry-After: 1\r\n\r\n",
@@ -341,10 +252,4 @@ test("a concurrent receipt keeps the other call unresolved", async (context) => 
   ]);
   const submitBet = () => client.submitRecords([BET], { idempotencyKey: "bet" });
   await assert.rejects(Promise.all([submitBet(), submitBet()]), UnknownOutcomeError);
-});
-
-test("an oversized write is refused without a request", async (context) => {
-  const { client, requests } = await serveResponses(context, [RECEIPT]);
-  await assert.rejects(client.submitRecords([...LARGE_BETS, ...LARGE_BETS, ...LARGE_BETS]), { status: 413 });
-  assert.equal(requests.length, 0);
 });

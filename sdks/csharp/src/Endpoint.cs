@@ -1,0 +1,143 @@
+using System.Net;
+using System.Text;
+using System.Text.Json;
+
+namespace Wildgate;
+
+/// <summary>A header whose value is null is omitted.</summary>
+internal sealed record Request(HttpMethod Method, string Path, byte[]? Body = null, (string Name, string? Value)[]? Headers = null);
+
+/// <summary>Single attempts of HTTP requests to one server. Thread-safe.</summary>
+internal sealed class Endpoint : IDisposable
+{
+    private readonly (string Name, string? Value)[] headers;
+    private volatile HttpMessageInvoker connectionPool = CreateConnectionPool();
+
+    public Endpoint(string url, string? token, string? instanceId, string? clientName = null)
+    {
+        if (!Uri.TryCreate(url, UriKind.Absolute, out var uri) || uri.Scheme is not ("http" or "https"))
+        {
+            throw new ArgumentException($"'{url}' is not an http or https URL", nameof(url));
+        }
+        Url = url.TrimEnd('/');
+        headers =
+        [
+            ("User-Agent", "wildgate-sdk"),
+            ("Authorization", string.IsNullOrEmpty(token) ? null : $"Bearer {CheckHeaderValue("Token", token.Trim())}"),
+            ("Wildgate-Instance", CheckHeaderValue("InstanceId", instanceId)),
+            ("Wildgate-Client", CheckHeaderValue("Name", clientName)),
+        ];
+    }
+
+    public string Url { get; }
+
+    /// <summary>HTTP would remove the spaces, and UTF-8 would replace a surrogate, so two different values would become one.</summary>
+    public static string? CheckHeaderValue(string name, string? value) =>
+        value is null || (value.Trim(' ') == value && !value.Any(character => character is < ' ' or '\x7f') && Encoding.UTF8.GetString(Encoding.UTF8.GetBytes(value)) == value)
+            ? value
+            : throw new ArgumentException($"{name} has a control character, an unpaired surrogate, or a leading or trailing space");
+
+    public void Dispose() => connectionPool.Dispose();
+
+    public Task<T> RequestJsonAsync<T>(Request request, TimeSpan timeout, CancellationToken cancellationToken) =>
+        SendRequestAsync(request, timeout, async (response, attemptToken) =>
+        {
+            using (response)
+            {
+                var body = await ReadBodyAsync(response, mustBeJson: true, attemptToken).ConfigureAwait(false);
+                return Json.Parse<T>(body, $"{request.Method} {Url}{request.Path}");
+            }
+        }, cancellationToken);
+
+    /// <summary><paramref name="timeout"/> applies until the headers have arrived.</summary>
+    public Task<HttpResponseMessage> OpenStreamAsync(string path, TimeSpan timeout, CancellationToken cancellationToken) =>
+        SendRequestAsync(new(HttpMethod.Get, path), timeout, (response, _) => Task.FromResult(response), cancellationToken);
+
+    private static HttpMessageInvoker CreateConnectionPool() => new(new SocketsHttpHandler
+    {
+        AllowAutoRedirect = false,
+        UseProxy = false,
+        UseCookies = false,
+        MaxResponseDrainSize = 0,
+        RequestHeaderEncodingSelector = (_, _) => Encoding.UTF8,
+    });
+
+    private async Task<T> SendRequestAsync<T>(
+        Request request, TimeSpan timeout, Func<HttpResponseMessage, CancellationToken, Task<T>> readResponse, CancellationToken cancellationToken)
+    {
+        // The handler would silently resend a request that has no content, so every request has one.
+        var content = new TrackedContent(request.Body ?? []) { Headers = { ContentType = new("application/json") } };
+        using var message = new HttpRequestMessage(request.Method, Url + request.Path) { Content = content };
+        foreach (var (name, value) in headers.Concat(request.Headers ?? []).Where(header => header.Value is not null))
+        {
+            message.Headers.TryAddWithoutValidation(name, value);
+        }
+        using var attempt = CancellationTokenSource.CreateLinkedTokenSource(cancellationToken);
+        attempt.CancelAfter(timeout);
+        try
+        {
+            var response = await connectionPool.SendAsync(message, attempt.Token).ConfigureAwait(false);
+            return response.IsSuccessStatusCode
+                ? await readResponse(response, attempt.Token).ConfigureAwait(false)
+                : throw await ReadProblemAsync(response, attempt.Token).ConfigureAwait(false);
+        }
+        catch (Exception error) when (error is HttpRequestException or IOException or OperationCanceledException)
+        {
+            cancellationToken.ThrowIfCancellationRequested();
+            var isTimeout = attempt.IsCancellationRequested;
+            if (isTimeout)
+            {
+                // The other idle connections may be dead too. Concurrent requests still use the old pool, whose connections expire.
+                connectionPool = CreateConnectionPool();
+            }
+            var cause = isTimeout ? $"timed out after {timeout.TotalSeconds:0.###} s" : error.GetBaseException().Message;
+            throw new ConnectionException($"{request.Method} {Url}{request.Path} got no response: {cause}", error) { WasSent = content.WasSent, IsTimeout = isTimeout };
+        }
+    }
+
+    private static async Task<byte[]> ReadBodyAsync(HttpResponseMessage response, bool mustBeJson, CancellationToken cancellationToken)
+    {
+        var isFramed = response.Content.Headers.ContentLength is not null || response.Headers.TransferEncodingChunked == true;
+        var body = await response.Content.ReadAsByteArrayAsync(cancellationToken).ConfigureAwait(false);
+        var isTruncated = mustBeJson && !isFramed && body is [] or [(byte)'{', ..] && Json.ParseOrDefault<JsonElement?>(body) is null;
+        return isTruncated ? throw new IOException("the connection closed before the end of the response") : body;
+    }
+
+    /// <summary>A proxy answers with its own kind of body, and may give <c>Retry-After</c> as a date.</summary>
+    private static async Task<ApiException> ReadProblemAsync(HttpResponseMessage response, CancellationToken cancellationToken)
+    {
+        using (response)
+        {
+            // Only the body of a 422 tells whether the key's write is saved.
+            var body = await ReadBodyAsync(response, response.StatusCode == HttpStatusCode.UnprocessableEntity, cancellationToken).ConfigureAwait(false);
+            var problem = Json.ParseOrDefault<Problem>(body) ?? new($"{response.ReasonPhrase} {response.Headers.Location}".Trim());
+            var retryAfter = response.Headers.RetryAfter;
+            return new((int)response.StatusCode, problem.Detail, problem.Code, problem.Receipt)
+            {
+                RetryAfter = retryAfter?.Delta ?? (retryAfter?.Date - DateTimeOffset.UtcNow) ?? TimeSpan.Zero,
+            };
+        }
+    }
+
+    private sealed record Problem(string Detail, string? Code = null, Receipt? Receipt = null);
+
+    /// <summary>The handler serializes the content only once it has a connection.</summary>
+    private sealed class TrackedContent(byte[] body) : HttpContent
+    {
+        public bool WasSent { get; private set; }
+
+        protected override Task SerializeToStreamAsync(Stream stream, TransportContext? context) => SerializeToStreamAsync(stream, context, default);
+
+        protected override Task SerializeToStreamAsync(Stream stream, TransportContext? context, CancellationToken cancellationToken)
+        {
+            WasSent = true;
+            return stream.WriteAsync(body, cancellationToken).AsTask();
+        }
+
+        protected override bool TryComputeLength(out long length)
+        {
+            length = body.Length;
+            return true;
+        }
+    }
+}

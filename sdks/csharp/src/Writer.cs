@@ -1,0 +1,258 @@
+using System.Collections.Concurrent;
+using System.Diagnostics;
+using System.Globalization;
+using System.Security.Cryptography;
+using System.Text;
+using System.Text.RegularExpressions;
+
+namespace Wildgate;
+
+/// <summary>Saves requests exactly once.</summary>
+internal sealed partial class Writer(GatewayPool gateways, TimeSpan timeout)
+{
+    private const int MaxBatchBytes = 4 << 20;
+    private const int MaxRequestBytes = 16 << 20;
+    private const int MaxKeyBytes = 255;
+    private const string RoundDue = "round_due";
+    private const string KeyReused = "idempotency_key_reused";
+
+    // The keys that have an attempt with an unknown result and no receipt yet, each with its draw's round.
+    private readonly ConcurrentDictionary<string, long?> unresolvedRounds = new();
+
+    // The start of the `detail` with which the gateway refuses one record of a request.
+    [GeneratedRegex(@"\Arecords\[([0-9]{1,9})\]")]
+    private static partial Regex RecordIndexPattern { get; }
+
+    // The starts of the `detail` with which the gateway refuses a request's body or key at every attempt.
+    [GeneratedRegex(@"\A(records\[|request body: |the request (body )?has |the JSON text |the header Idempotency-Key starts )")]
+    private static partial Regex ContentRefusalPattern { get; }
+
+    public Task<Receipt> SubmitRecordsAsync(IEnumerable<LogRecord> records, WriteOptions options, CancellationToken cancellationToken)
+    {
+        var call = StartCall(SelectKey(options.IdempotencyKey), options.AllowLate, options.Operation);
+        return SubmitRequestAsync([.. records.Select(EncodeRecord)], call, options.AllowLate, null, cancellationToken);
+    }
+
+    public async Task<IReadOnlyList<Receipt>> SubmitBatchesAsync(IEnumerable<LogRecord> records, string? idempotencyKey, CancellationToken cancellationToken)
+    {
+        var key = SelectKey(idempotencyKey);
+        List<Receipt> receipts = [];
+        long savedCount = 0;
+        try
+        {
+            foreach (var batch in SplitBatches(records))
+            {
+                var call = StartCall(savedCount == 0 ? key : key with { Text = DeriveRequestKey(key.Text, savedCount) }, isResend: false, operation: null);
+                receipts.Add(await SubmitRequestAsync(batch, call, allowLate: false, null, cancellationToken).ConfigureAwait(false));
+                savedCount += batch.Count;
+            }
+            return receipts;
+        }
+        catch (Exception error) when (!(error is OperationCanceledException && cancellationToken.IsCancellationRequested))
+        {
+            // `records` may have thrown `error` before the resend of an earlier call's request.
+            if (error is UnknownOutcomeException || (key.IsFromCaller && !IsContentRefused(error)))
+            {
+                throw new UnknownOutcomeException(key.Text, (error as UnknownOutcomeException)?.InnerException ?? error) { Receipts = receipts };
+            }
+            if (savedCount == 0)
+            {
+                throw;
+            }
+            throw new PartialWriteException(receipts, savedCount, error is ApiException refusal ? ShiftRecordIndex(refusal, savedCount) : error);
+        }
+    }
+
+    public async Task<long> SubmitDrawAsync(LogRecord record, string drawId, DrawParameters parameters, DrawOptions options, CancellationToken cancellationToken)
+    {
+        var call = StartCall(SelectKey(options.IdempotencyKey), options.Round is not null, options.Operation);
+        var earlierRound = options.Round ?? unresolvedRounds.GetValueOrDefault(call.Key.Text);
+        long? refusedRound = null;
+        var previousDuration = TimeSpan.Zero;
+        while (true)
+        {
+            var stopwatch = Stopwatch.StartNew();
+            var round = earlierRound ?? await SelectRoundAsync(call, options, cancellationToken).ConfigureAwait(false);
+            var encoded = EncodeRecord(record with { Draw = new(drawId, round, parameters) });
+            try
+            {
+                return (await SubmitRequestAsync([encoded], call, earlierRound is not null, round, cancellationToken).ConfigureAwait(false)).FirstPosition;
+            }
+            catch (ApiException error) when (error is { Code: KeyReused, Receipt: not null })
+            {
+                // An earlier call saved a request with this key. If it differs only in its round, the next attempt gets its receipt.
+                earlierRound = await ReadDrawRoundAsync(call, error.Receipt.FirstPosition, cancellationToken).ConfigureAwait(false);
+                if (earlierRound is null || earlierRound == round)
+                {
+                    throw;
+                }
+            }
+            // After `round_due` no attempt is saved, so a later round does not repeat a draw.
+            catch (ApiException error) when (error.Code is RoundDue or KeyReused)
+            {
+                // The shorter of the last two attempts, because a single one may have waited through an outage.
+                var expectedTicks = Math.Min(stopwatch.Elapsed.Ticks, previousDuration.Ticks);
+                previousDuration = stopwatch.Elapsed;
+                // A further attempt could reach the deadline in flight, with an unknown outcome.
+                if (call.Deadline.Remaining.Ticks <= 2 * Math.Max(Retry.FirstDelay.Ticks, expectedTicks))
+                {
+                    throw error.Code == KeyReused
+                        ? new UnknownOutcomeException(call.Key.Text, error, earlierRound)
+                        : new TimeoutException($"draw '{drawId}' was not saved, as each attempt was refused: {error.Message}", error);
+                }
+                if (round == refusedRound)
+                {
+                    await Task.Delay(Retry.FirstDelay, cancellationToken).ConfigureAwait(false);
+                }
+            }
+            refusedRound = round;
+        }
+    }
+
+    private async Task<long> SelectRoundAsync(Call call, DrawOptions options, CancellationToken cancellationToken)
+    {
+        NetworkStatus status;
+        try
+        {
+            status = await gateways.GetJsonAsync<NetworkStatus>("/v1/status", call.Deadline, cancellationToken).ConfigureAwait(false);
+        }
+        // The caller's key may be that of a saved draw.
+        catch (Exception error) when (call.Key.IsFromCaller && error is TimeoutException or WildgateException)
+        {
+            throw new UnknownOutcomeException(call.Key.Text, error);
+        }
+        await (options.OnRound?.Invoke(status.NextDrawRound, cancellationToken) ?? Task.CompletedTask).ConfigureAwait(false);
+        return status.NextDrawRound;
+    }
+
+    private async Task<long?> ReadDrawRoundAsync(Call call, long position, CancellationToken cancellationToken)
+    {
+        try
+        {
+            var page = await gateways.GetJsonAsync<RecordPage>($"/v1/records?from={position}&limit=1", call.Deadline, cancellationToken).ConfigureAwait(false);
+            return page.Records is [var record, ..] ? record.Draw?.Round : throw new WildgateException($"the gateway returned no record at position {position}");
+        }
+        catch (Exception error) when (error is TimeoutException or WildgateException)
+        {
+            throw new UnknownOutcomeException(call.Key.Text, error);
+        }
+    }
+
+    private async Task<Receipt> SubmitRequestAsync(List<byte[]> records, Call call, bool allowLate, long? drawRound, CancellationToken cancellationToken)
+    {
+        var (key, body) = (call.Key.Text, BuildBody(records));
+        // It stays true if a concurrent call's receipt removes `key` from `unresolvedRounds`.
+        var isResend = allowLate;
+
+        async Task<Receipt> SendAttemptAsync(Endpoint endpoint, TimeSpan attemptTimeout)
+        {
+            isResend |= unresolvedRounds.ContainsKey(key);
+            Request request = new(HttpMethod.Post, isResend ? "/v1/records?allow_late=true" : "/v1/records", body, call.BuildHeaders());
+            try
+            {
+                var receipt = await endpoint.RequestJsonAsync<Receipt>(request, attemptTimeout, cancellationToken).ConfigureAwait(false);
+                if (receipt.RecordCount != records.Count || receipt.FirstPosition < 0 || receipt.Height < 0)
+                {
+                    throw new WildgateException($"the response is {receipt}; expected a receipt with RecordCount = {records.Count}");
+                }
+                unresolvedRounds.TryRemove(key, out _);
+                gateways.RecordHeight(endpoint, receipt.Height);
+                return receipt;
+            }
+            catch (Exception error) when (Retry.IsOutcomeUnknown(error))
+            {
+                (unresolvedRounds[key], isResend) = (drawRound, true);
+                throw;
+            }
+        }
+
+        try
+        {
+            return await gateways.RepeatRequestAsync(SendAttemptAsync, call.Deadline, HttpMethod.Post, "/v1/records", cancellationToken).ConfigureAwait(false);
+        }
+        catch (Exception error) when (error is TimeoutException or WildgateException)
+        {
+            isResend |= unresolvedRounds.ContainsKey(key);
+            if (error is TimeoutException || ((isResend || call.Key.IsFromCaller) && !IsContentRefused(error)))
+            {
+                throw new UnknownOutcomeException(key, error, isResend ? drawRound : null);
+            }
+            throw;
+        }
+    }
+
+    private Call StartCall(IdempotencyKey key, bool isResend, string? operation) =>
+        new(key, new(timeout), isResend || unresolvedRounds.ContainsKey(key.Text) ? null : gateways.SeenHeight, Endpoint.CheckHeaderValue("Operation", operation));
+
+    private static IdempotencyKey SelectKey(string? text) =>
+        new(Endpoint.CheckHeaderValue("IdempotencyKey", text) ?? RandomNumberGenerator.GetHexString(32, lowercase: true), text is not null);
+
+    /// <summary>The key of the request that starts at record <paramref name="index"/>. A key that leaves no space for the suffix is hashed.</summary>
+    private static string DeriveRequestKey(string key, long index) =>
+        Encoding.UTF8.GetByteCount($"{key}#{index}") <= MaxKeyBytes
+            ? $"{key}#{index}"
+            : $"{Convert.ToHexStringLower(SHA256.HashData(Encoding.UTF8.GetBytes(key)))}#{index}";
+
+    private static byte[] EncodeRecord(LogRecord record)
+    {
+        WildgateTest.NoteKey(record.Key);
+        return Json.Encode(record);
+    }
+
+    private static IEnumerable<List<byte[]>> SplitBatches(IEnumerable<LogRecord> records)
+    {
+        List<byte[]> batch = [];
+        long byteCount = 0;
+        foreach (var encoded in records.Select(EncodeRecord))
+        {
+            if (batch.Count > 0 && byteCount + encoded.Length > MaxBatchBytes)
+            {
+                yield return batch;
+                (batch, byteCount) = ([], 0);
+            }
+            batch.Add(encoded);
+            byteCount += encoded.Length;
+        }
+        if (batch.Count > 0)
+        {
+            yield return batch;
+        }
+    }
+
+    private static byte[] BuildBody(List<byte[]> records)
+    {
+        using var body = new MemoryStream();
+        body.Write("{\"records\":["u8);
+        foreach (var (index, record) in records.Index())
+        {
+            body.Write(index == 0 ? ""u8 : ","u8);
+            body.Write(record);
+        }
+        body.Write("]}"u8);
+        return body.Length <= MaxRequestBytes ? body.ToArray() : throw new ApiException(413, $"the request body has {body.Length} bytes; the limit is {MaxRequestBytes}");
+    }
+
+    /// <summary>Whether the gateway refused the records themselves, so that it has saved no earlier attempt either.</summary>
+    private static bool IsContentRefused(Exception error) =>
+        error is ApiException refusal && (refusal.Code is RoundDue or KeyReused || ContentRefusalPattern.IsMatch(refusal.Detail));
+
+    private static ApiException ShiftRecordIndex(ApiException error, long offset)
+    {
+        var detail = RecordIndexPattern.Replace(error.Detail, match => $"records[{offset + int.Parse(match.Groups[1].Value, CultureInfo.InvariantCulture)}]");
+        return new(error.Status, detail, error.Code, error.Receipt);
+    }
+
+    /// <summary>Another process may have saved the write under a key that is from the caller.</summary>
+    private sealed record IdempotencyKey(string Text, bool IsFromCaller);
+
+    /// <summary>What all attempts of one call share. <c>SeenHeight</c> is null if the call repeats an earlier one.</summary>
+    private sealed record Call(IdempotencyKey Key, Deadline Deadline, long? SeenHeight, string? Operation)
+    {
+        public (string, string?)[] BuildHeaders() =>
+        [
+            ("Idempotency-Key", Key.Text),
+            ("Wildgate-Operation", Operation),
+            ("Wildgate-Call", SeenHeight is null ? null : $"age_ms={(long)Deadline.Elapsed.TotalMilliseconds}, seen_height={SeenHeight}"),
+        ];
+    }
+}
