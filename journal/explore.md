@@ -41,3 +41,23 @@ An empty run takes 0.2 s.
 `save_late` is a hold with an early answer and two further triggers. `delay_receipt` selects a draw's round twice: before the commit, so that an
 on-demand round cannot escape, and after it, to start the timer. With one selection, a commit slower than the delay would release the round before the receipt.
 A truncated body keeps its `Content-Length`, since a proxy that loses its upstream sends the same.
+
+## Results on the examples
+
+One search for each defect, with seed 1 and no other option, on 3 or 4 cores of a loaded machine and a development build. The author of
+`explore` had read these apps, so this shows that it works, and not how it does on new ones.
+
+| | Roulette, 13 defects | Card game, 7 defects |
+|---|---|---|
+| Reproduced | 12 | 4 |
+| The test fails without faults, so the search ends with exit code 1 | 1 | 3 |
+| The correct app | Passed; 32 of 116 schedules | Passed; 60 of 90 schedules |
+| Time | 187 to 291 s | 185 to 290 s |
+
+Each of the 16 has a scenario with at most one fault. 14 of those failed in 5 of 5 replays, and one in the 3 replays that fitted into the time limit.
+Two things were wrong, and were changed afterwards without repeating the series:
+
+- `ignored_late` failed in 1 of 5 replays. The first schedule that had failed, `drop_request`, makes a draw late only by chance. A group now tries up to
+  three other schedules if its first does not fail every time.
+- Three searches also reported `abandoned_write`, with two or three faults, and spent their time limit on it. A test that fails abandons its open
+  requests, so that finding now counts only if the command passes.

@@ -10,6 +10,7 @@ import urllib.error
 import urllib.request
 import uuid
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 DEFECT = sys.argv[1] if len(sys.argv) > 1 else ""
@@ -32,8 +33,13 @@ def retry_request(send_attempt: Callable[[], Any]) -> Any:
         except urllib.error.HTTPError as error:
             if DEFECT == "hang_after_refused_read" and "from=" in error.url:
                 signal.pause()
+            if DEFECT == "exit_after_504_and_one_reset" and error.code == 504:
+                sys.exit("error: no receipt")
             time.sleep(max(0.05, int(error.headers.get("Retry-After", 0))))
         except (OSError, http.client.HTTPException):
+            if DEFECT == "exit_after_504_and_one_reset" and not Path("reset").exists():
+                Path("reset").touch()
+                sys.exit("error: no receipt")
             time.sleep(0.05)
 
 

@@ -78,6 +78,13 @@ def test_timeout_after_one_short_fault_is_a_failure(tmp_path):
     assert [fault["type"] for fault in read_faults(tmp_path, failure)] == ["refuse_read"]
 
 
+def test_schedule_that_always_fails_replaces_one_that_failed_by_chance(tmp_path):
+    options = ["--seed=1", "--runs=0", "--long-delay=0", "--jobs=1"]
+    assert run_explore(tmp_path, options, [*APP, "exit_after_504_and_one_reset"]).returncode == 4
+    [failure] = list_failures(tmp_path)
+    assert (failure["failed_replay_count"], read_faults(tmp_path, failure)[0]["mode"]) == (5, "504")
+
+
 def test_tests_that_cannot_run_side_by_side_are_not_blamed(tmp_path):
     command = ["flock", "--nonblock", "lock", "sh", "-c", f"{shlex.join(APP)} && sleep 0.5"]
     result = run_explore(tmp_path, ["--seed=1", "--runs=0", "--long-delay=0"], command)

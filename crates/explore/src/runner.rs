@@ -313,17 +313,12 @@ impl Runner {
         let Some(exit) = exit else { return Ok(None) };
         self.run_count.set(self.run_count.get() + 1);
         let hang = exit.is_err().then(|| format!("the command did not end within {} s", timeout.as_secs()));
-        let (failures, command_exit_code) = self.read_failures(schedule, directory.path(), hang)?;
+        let (failures, command_exit_code) = self.read_failures(directory.path(), hang)?;
         let (schedule, duration) = (schedule.clone(), start_time.elapsed());
         Ok(Some(RunResult { schedule, failures, duration, directory: directory.into(), command_exit_code }))
     }
 
-    fn read_failures(
-        &self,
-        schedule: &Schedule,
-        directory: &Path,
-        hang: Option<String>,
-    ) -> Result<(Vec<Failure>, i32)> {
+    fn read_failures(&self, directory: &Path, hang: Option<String>) -> Result<(Vec<Failure>, i32)> {
         let Ok(report) = serde_json::from_str::<RunReport>(&read_text(&directory.join("report.json"))) else {
             bail!(
                 "`wildgate run` wrote no report; its output ends with:\n{}",
@@ -341,13 +336,11 @@ impl Runner {
                 self.known_output.find_failure(&read_text(&directory.join(OUTPUT_FILE_NAME)), exit_code),
             );
         }
-        // A test that its runner ends in the middle of a long wait abandons its requests.
-        let is_cut_short =
-            !schedule.is_mild() && failures.iter().any(|failure| failure.group == Group::Timeout);
+        // A test that fails or times out abandons its open requests, whatever the cause.
         let findings = report
             .finding_counts
             .into_keys()
-            .filter(|name| !(is_cut_short && name.starts_with("abandoned_")));
+            .filter(|name| exit_code == 0 || !name.starts_with("abandoned_"));
         failures.extend(
             findings.map(|name| Failure::new(Group::Finding(name.clone()), format!("finding {name}"))),
         );

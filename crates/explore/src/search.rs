@@ -16,9 +16,8 @@ use crate::schedule::Schedule;
 /// The runs that have one failure.
 pub struct FailureGroup {
     pub group: Group,
-    /// The one with the simplest schedule.
-    pub result: RunResult,
-    pub run_count: usize,
+    /// Simplest schedule first. There is at least one.
+    pub results: Vec<RunResult>,
 }
 
 /// Completes `future`, whose token is cancelled at `deadline` or with `interruption`.
@@ -80,13 +79,12 @@ pub fn group_failures(results: Vec<RunResult>) -> Vec<FailureGroup> {
                 }
                 _ => None,
             };
-            let new_group = || FailureGroup { group: group.clone(), result: result.clone(), run_count: 0 };
-            let entry = groups.entry((group.clone(), fault_type)).or_insert_with(new_group);
-            entry.run_count += 1;
-            if result.schedule.rank_complexity() < entry.result.schedule.rank_complexity() {
-                entry.result = result.clone();
-            }
+            let new_group = || FailureGroup { group: group.clone(), results: Vec::new() };
+            groups.entry((group.clone(), fault_type)).or_insert_with(new_group).results.push(result.clone());
         }
     }
+    groups
+        .values_mut()
+        .for_each(|group| group.results.sort_by_key(|result| result.schedule.rank_complexity()));
     groups.into_values().collect()
 }

@@ -18,6 +18,7 @@ use crate::schedule::Schedule;
 use crate::search::{FailureGroup, run_until};
 
 const CONFIRMATION_COUNT: usize = 3;
+const MAX_ALTERNATIVE_COUNT: usize = 3;
 const FINAL_REPLAY_COUNT: usize = 5;
 /// A long delay is not shortened to less, because it would soon be at the threshold of the app's timeout.
 const MIN_SHORTENED_DELAY: Duration = Duration::from_secs(1);
@@ -27,6 +28,8 @@ pub struct ShrunkFailure {
     pub group: Group,
     /// A run of the simplest schedule that has failed.
     pub result: RunResult,
+    /// Further runs of the search with this failure.
+    alternatives: Vec<RunResult>,
     /// The test that the replays have selected.
     pub test: Option<String>,
     pub search_run_count: usize,
@@ -37,13 +40,16 @@ pub struct ShrunkFailure {
 }
 
 impl ShrunkFailure {
-    fn new(FailureGroup { group, result, run_count }: FailureGroup) -> Self {
+    fn new(FailureGroup { group, mut results }: FailureGroup) -> Self {
+        let (run_count, result) = (results.len(), results.remove(0));
+        results.truncate(MAX_ALTERNATIVE_COUNT);
         let is_timeout = group == Group::Timeout;
         Self {
             status: if is_timeout { FailureStatus::Timeout } else { FailureStatus::Undecided },
             initial_fault_count: result.schedule.faults.len(),
             group,
             result,
+            alternatives: results,
             test: None,
             search_run_count: run_count,
             replay_count: 0,
@@ -146,6 +152,7 @@ impl Shrinker<'_> {
         }
         let is_timeout = self.failure.group == Group::Timeout;
         if !is_timeout {
+            finish_runs!(self.select_reliable_schedule());
             let is_reproduced = self.failure.failed_replay_count > 0;
             self.failure.status =
                 if is_reproduced { FailureStatus::Reproduced } else { FailureStatus::NotReproduced };
@@ -186,6 +193,22 @@ impl Shrinker<'_> {
             finish_runs!(self.find_failed_runs(vec![&self.failure.result.schedule; count], false));
         self.failure.replay_count += count;
         self.failure.failed_replay_count += failed_runs.len();
+        Ok(Some(()))
+    }
+
+    /// A fault may cause a failure by chance that another causes every time.
+    async fn select_reliable_schedule(&mut self) -> Result<Option<()>> {
+        for result in std::mem::take(&mut self.failure.alternatives) {
+            if self.failure.failed_replay_count == CONFIRMATION_COUNT {
+                break;
+            }
+            let failed_runs =
+                finish_runs!(self.find_failed_runs(vec![&result.schedule; CONFIRMATION_COUNT], false));
+            if failed_runs.len() > self.failure.failed_replay_count {
+                self.failure.initial_fault_count = result.schedule.faults.len();
+                (self.failure.result, self.failure.failed_replay_count) = (result, failed_runs.len());
+            }
+        }
         Ok(Some(()))
     }
 
