@@ -40,5 +40,5 @@ The three older SDKs passed every case at the first run, so the cases found no d
 together, one for each file of cases, and each file failed: a 502 taken as a refusal, a read from a lagging gateway, a forgotten round, a
 record index that is not shifted, and a stream that resumes one record early.
 
-Four Python and seven TypeScript tests were deleted, whose every assertion is in a case. The others stay because they patch a clock, use
+Five Python and seven TypeScript tests were deleted, whose every assertion is in a case. The others stay because they patch a clock, use
 a failing iterator, assert one SDK's message, or send a response that the cases do not. Rust's tests are unchanged.

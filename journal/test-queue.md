@@ -89,3 +89,14 @@ The queue ran beside a redesign of the findings, at two to three times its norma
 | A late bet was only suspected, once in each of two tests | Presumably a gateway that waited for a core, which it takes for a suspension. Those tests now have a weight of 2. |
 | A test under gVisor did not find its scenario | gVisor has its own `/dev/shm`, so that test needs a disk. |
 | Three tests with a new barrier | The barrier read a field that the status does not have. |
+
+## Full runs
+
+In clean clones on 32 cores, with other work on the machine. Release 0.4.0 took 1,567 s alone.
+
+| Commit | Builds | Queue | Total | Failures |
+|---|---|---|---|---|
+| `c0e610f` | 481 s | 579 s | 1,060 s | Two tests expected an outdated message. |
+| `4863034` | 327 s | 625 s | 952 s | [A race in the report](bugs/report-omits-quick-restart.md), which is a product bug. |
+
+The simulation of the queue had given 475 s.
