@@ -353,6 +353,8 @@ impl Supervisor {
     /// As `apply_plan`, but waits for each node only until `is_done` holds for its status and its directive's revision.
     pub(crate) async fn apply_plan_until(&self, is_done: fn(&NodeStatus, u64) -> bool) -> Result<()> {
         self.send_directives()?;
+        // Before any node acts on them, because a restart can end before the next observation.
+        self.update_timeline();
         self.environment.status_changed.notify_one();
         self.wait_for_directives(is_done).await?;
         self.send_directives()

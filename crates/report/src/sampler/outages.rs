@@ -42,7 +42,7 @@ pub(crate) fn compute_quorum(state: &NetworkState) -> usize {
     state.validators.len() - compute_fault_limit(state.validators.len())
 }
 
-fn select_indexes(nodes: &[NodeState], is_selected: fn(&NodeState) -> bool) -> Option<BTreeSet<u16>> {
+fn select_indexes(nodes: &[NodeState], is_selected: impl Fn(&NodeState) -> bool) -> Option<BTreeSet<u16>> {
     let indexes: BTreeSet<_> = nodes.iter().filter(|node| is_selected(node)).map(|node| node.index).collect();
     (!indexes.is_empty()).then_some(indexes)
 }
@@ -55,6 +55,12 @@ pub(crate) fn list_outage_causes(state: &NetworkState) -> Vec<OutageCause> {
             |node: &NodeState| matches!(node.process, ProcessState::Failed | ProcessState::Unreachable);
         select_indexes(nodes, is_lost).map(|indexes| OutageCause::NodeLost { role, indexes })
     };
+    // A restart can take less than the time between two observations, so it counts from the end of its fault.
+    let is_start_due = |validator: &NodeState| {
+        let mut crashes = state.faults.iter().filter(|record| record.fault.get_type() == FaultType::Crash);
+        validator.process == ProcessState::Crashed
+            && !crashes.any(|record| record.targets.contains(&validator.index))
+    };
     let causes = [
         (voter_count < quorum).then_some(OutageCause::NoQuorum { voter_count, quorum }),
         select_indexes(&state.gateways, |gateway| !is_serving(gateway))
@@ -62,7 +68,8 @@ pub(crate) fn list_outage_causes(state: &NetworkState) -> Vec<OutageCause> {
         find_lost(Role::Gateway, &state.gateways),
         find_lost(Role::Validator, &state.validators),
         find_lost(Role::Operator, &state.operators),
-        select_indexes(&state.validators, is_restarting).map(|indexes| OutageCause::Restart { indexes }),
+        select_indexes(&state.validators, |validator| is_restarting(validator) || is_start_due(validator))
+            .map(|indexes| OutageCause::Restart { indexes }),
     ];
     causes.into_iter().flatten().collect()
 }
@@ -100,7 +107,7 @@ pub(super) fn update_outages(outages: &mut Vec<Outage>, state: &NetworkState, no
 
 #[cfg(test)]
 mod tests {
-    use wildgate_control::Effect;
+    use wildgate_control::{Disk, Effect};
 
     use super::*;
     use crate::fixtures::{create_fault, create_state};
@@ -119,6 +126,14 @@ mod tests {
         state.validators[2].behaviors = vec![Behavior::Censor];
         state.validators[3].report.pending = Some("recovering voting state".to_owned());
         assert_eq!(count_voters(&state), 57);
+    }
+
+    #[test]
+    fn restart_counts_from_the_end_of_its_fault() {
+        let mut state = create_state(7);
+        state.faults.push(create_fault(Effect::Crash { disk: Disk::Keep }, 0..1, 0));
+        state.validators[..2].iter_mut().for_each(|validator| validator.process = ProcessState::Crashed);
+        assert_eq!(list_outage_causes(&state), [OutageCause::Restart { indexes: [1].into() }]);
     }
 
     #[test]
