@@ -13,6 +13,7 @@ pub struct LatencySummary {
     pub missing_count: u64,
     pub p50_ms: f64,
     pub p99_ms: f64,
+    pub p999_ms: f64,
     pub max_ms: f64,
 }
 
@@ -58,6 +59,7 @@ impl Latencies {
             missing_count: self.missing_count,
             p50_ms: self.compute_quantile_ms(0.5),
             p99_ms: self.compute_quantile_ms(0.99),
+            p999_ms: self.compute_quantile_ms(0.999),
             max_ms: self.compute_quantile_ms(1.0),
         }
     }

@@ -13,6 +13,8 @@ const MAX_DEFAULT_BATCH_SIZE: usize = 1_000;
 /// The share of the `mixed` workload that single-record clients send, and the limit on its rate.
 const SINGLE_RECORD_SHARE: f64 = 0.05;
 const MAX_SINGLE_RECORD_RATE: f64 = 1_000.0;
+/// The `game` workload's request sizes, each with its share of the records. At 20,000 records/s they make 1,500 requests/s.
+const GAME_BATCH_SHARES: [(usize, f64); 4] = [(1, 0.05), (10, 0.2), (100, 0.45), (600, 0.3)];
 const DEFAULT_CLIENT_COUNT: u32 = 4_000;
 const DEFAULT_WINDOW_COUNT: u64 = 12;
 const MAX_WINDOW_COUNT: f64 = 10_000.0;
@@ -24,6 +26,8 @@ const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3_600);
 pub enum Workload {
     /// Bets, draws and a few large results, from batching and single-record clients
     Mixed,
+    /// Signed bets, with a quarter of draws, in requests of 1 to 600 records with Poisson arrivals
+    Game,
     /// Records of 200 bytes, with base64 of random bytes as their data
     Random,
     /// The records of `mixed`, one per request, from 4,000 clients
@@ -131,6 +135,13 @@ impl LoadOptions {
         let fixed_size = self.batch_size.map(|size| size as usize).or(is_single.then_some(1));
         let max_size = MAX_DEFAULT_BATCH_SIZE.min(self.get_max_batch_size());
         let batch_size = fixed_size.unwrap_or(((self.rate / BATCH_REQUEST_RATE) as usize).clamp(1, max_size));
+        if self.workload == Workload::Game && fixed_size.is_none() {
+            let create_series = |(size, share): (usize, f64)| RequestSeries {
+                record_rate: self.rate * share,
+                batch_size: size.min(max_size),
+            };
+            return GAME_BATCH_SHARES.map(create_series).into();
+        }
         if !matches!(self.workload, Workload::Mixed | Workload::Compact)
             || fixed_size.is_some()
             || batch_size == 1

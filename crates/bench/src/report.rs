@@ -89,7 +89,7 @@ fn format_seconds(seconds: Option<f64>) -> String {
 
 impl fmt::Display for LatencySummary {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { count, missing_count, p50_ms, p99_ms, max_ms } = self;
+        let Self { count, missing_count, p50_ms, p99_ms, max_ms, .. } = self;
         write!(
             output,
             "{count} ({missing_count} unanswered): p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms, max {max_ms:.1} ms"
@@ -199,7 +199,7 @@ impl BenchReport {
     }
 
     /// Scripts parse this line: add keys at its end, and never rename one.
-    fn list_summary_pairs(&self) -> [(&str, String); 24] {
+    fn list_summary_pairs(&self) -> [(&str, String); 26] {
         [
             ("result", if self.violations.is_empty() { "pass" } else { "fail" }.to_owned()),
             ("records", self.latency.count.to_string()),
@@ -225,6 +225,8 @@ impl BenchReport {
             ("gateway_cores", format!("{:.3}", self.gateway_cores)),
             ("generator_cores", format!("{:.3}", self.generator_cores)),
             ("honest_timeout_certificates", format_count(self.honest_timeout_certificates)),
+            ("p999_ms", format!("{:.1}", self.latency.p999_ms)),
+            ("turns", self.chain.turn_count.to_string()),
         ]
     }
 }

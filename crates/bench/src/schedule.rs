@@ -3,6 +3,7 @@
 //! Each thread has its own runtime, connections and share of the requests. Waking another thread for each
 //! request would cost more than sending it.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use anyhow::Result;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use crate::Workload;
 use crate::connection::ConnectionPool;
 use crate::host::ConnectionLimit;
 use crate::load::{Load, ScheduledRequest};
@@ -59,6 +61,11 @@ pub(crate) async fn offer_load(load: &Arc<Load>) -> Result<()> {
     futures::future::try_join_all(results).await?.into_iter().collect()
 }
 
+/// The first of `arrival_count` Poisson arrivals in `times`, which is the minimum of as many uniform times.
+fn compute_poisson_arrival(times: Range<f64>, arrival_count: usize, uniform_sample: f64) -> f64 {
+    times.end - (times.end - times.start) * uniform_sample.powf(1.0 / arrival_count as f64)
+}
+
 impl RequestSchedule {
     fn run_thread(&self, thread_index: usize) -> Result<()> {
         let client_count = (self.load.options.get_client_count() as usize).div_ceil(self.thread_count);
@@ -93,10 +100,15 @@ impl RequestSchedule {
         let permit_count = request_bytes
             .clamp(self.get_thread_bytes().div_ceil(self.limit.connection_count), self.get_thread_bytes());
         let sent_counts = (thread_index * batch_size..total_count).step_by(batch_size * self.thread_count);
+        let (request_count, mut offset_s) = (sent_counts.len(), 0.0);
         for (client_index, sent_count) in sent_counts.enumerate() {
             let record_count = batch_size.min(total_count - sent_count);
-            // A random time in the request's interval, so that the load is not in phase with any timer.
-            let offset_s = (sent_count as f64 + rand::random::<f64>() * record_count as f64) / record_rate;
+            offset_s = if load.options.workload == Workload::Game {
+                compute_poisson_arrival(offset_s..duration_s, request_count - client_index, rand::random())
+            } else {
+                // A random time in the request's interval, so that the load is not in phase with any timer.
+                (sent_count as f64 + rand::random::<f64>() * record_count as f64) / record_rate
+            };
             let offset = Duration::from_secs_f64(offset_s.min(duration_s * 0.999_999));
             let request =
                 ScheduledRequest { start_time: *start_time, offset, deadline, record_count, client_index };
@@ -121,5 +133,26 @@ impl RequestSchedule {
                 thread.capacity.add_permits(permit_count);
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn poisson_arrivals_have_exponential_gaps() {
+        let (mut rng, mut time, mut long_gap_count) = (SmallRng::seed_from_u64(1), 0.0, 0);
+        for remaining_count in (1..=10_000).rev() {
+            let next_time = compute_poisson_arrival(time..10_000.0, remaining_count, rng.random());
+            long_gap_count += usize::from(next_time - time > 2.0);
+            time = next_time;
+        }
+        assert!((9_990.0..10_000.0).contains(&time));
+        // exp(-2) of the gaps exceed twice their mean.
+        assert!((1_250..1_450).contains(&long_gap_count));
     }
 }

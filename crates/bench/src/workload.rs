@@ -19,8 +19,11 @@ const PLAYER_COUNT: u64 = 100_000;
 const RANDOM_RECORD_BYTES: usize = 200;
 /// The shares of the mixed workload, per 10,000 records. The rest are bets.
 const DRAW_SHARE: u32 = 100;
+const GAME_DRAW_SHARE: u32 = 2_500;
 const RESULT_SHARE: u32 = 200;
 const LARGE_RESULT_SHARE: u32 = 3;
+/// The length of the base64 of a 48-byte signature.
+const SIGNATURE_LENGTH: usize = 64;
 const ACTIONS: [&str; 5] = ["call", "raise", "fold", "check", "all_in"];
 const REGIONS: [&str; 4] = ["eu-west", "eu-north", "us-east", "ap-south"];
 
@@ -94,23 +97,27 @@ impl RecordWriter<'_> {
     fn write_record(&mut self, draw_round: Round) -> Option<DrawRequest> {
         let start = self.body.len();
         let (workload, share) = (self.generator.workload, self.rng.random_range(0..10_000));
+        let draw_share = if workload == Workload::Game { GAME_DRAW_SHARE } else { DRAW_SHARE };
         let mut draw = None;
         if workload == Workload::Random {
             append_text!(&mut self.body, r#"{"kind":"bet","data":""#, self.generator.get_tag());
             self.write_random_text(self.generator.record_size.saturating_sub(self.body.len() - start + 2));
             append_text!(&mut self.body, "\"}");
             return None;
-        } else if workload == Workload::Draws || share < DRAW_SHARE {
+        } else if workload == Workload::Draws || share < draw_share {
             self.write_opening("card_draw");
             draw = Some(self.generate_draw(draw_round));
-        } else if share < DRAW_SHARE + LARGE_RESULT_SHARE {
+        } else if share < draw_share + LARGE_RESULT_SHARE {
             self.write_result(100..1_000);
-        } else if share < DRAW_SHARE + LARGE_RESULT_SHARE + RESULT_SHARE {
+        } else if share < draw_share + LARGE_RESULT_SHARE + RESULT_SHARE {
             self.write_result(2..10);
         } else if workload == Workload::Compact {
             self.write_compact_bet();
         } else {
             self.write_bet();
+        }
+        if workload == Workload::Game {
+            self.write_signature();
         }
         let encode_draw = |draw| serde_json::to_string(draw).expect("a draw has string keys");
         let draw_field =
@@ -143,6 +150,17 @@ impl RecordWriter<'_> {
         append_text!(body, r#","currency":"EUR","seat":"#, rng.random_range(1..10_u64));
         append_text!(body, r#","region":""#, choose_text(rng, &REGIONS));
         append_text!(body, r#"","balance_cents":"#, rng.random_range(0..10_000_000_u64));
+    }
+
+    fn write_signature(&mut self) {
+        append_text!(
+            &mut self.body,
+            r#","build":"1.42."#,
+            self.rng.random_range(0..8_u64),
+            r#"","signature":""#
+        );
+        self.write_random_text(SIGNATURE_LENGTH);
+        self.body.push(b'"');
     }
 
     fn write_compact_bet(&mut self) {
@@ -232,6 +250,14 @@ mod tests {
     fn mixed_records_average_200_to_400_bytes() {
         let sizes = generate_sizes(Workload::Mixed, None);
         assert!((200..400).contains(&(sizes.iter().sum::<usize>() / sizes.len())));
+    }
+
+    #[test]
+    fn game_records_average_350_to_400_bytes_and_a_quarter_are_draws() {
+        let sizes = generate_sizes(Workload::Game, None);
+        assert!((350..400).contains(&(sizes.iter().sum::<usize>() / sizes.len())));
+        let request = RecordGenerator::new(Workload::Game, None).generate_request(20_000, Round(9), 1);
+        assert!((4_700..5_300).contains(&request.draws.len()));
     }
 
     #[test]
