@@ -30,6 +30,7 @@ interface Call {
   parameters: DrawParameters;
   position: number;
   from_position?: number;
+  key_prefix?: string;
   record_count?: number;
 }
 
@@ -41,6 +42,7 @@ async function collectItems(items: AsyncIterable<unknown>, maxCount = Infinity):
 
 async function runCall(client: Client, call: Call): Promise<unknown> {
   const options = { ...call, idempotencyKey: call.idempotency_key, allowLate: call.allow_late };
+  const filter = { ...call, keyPrefix: call.key_prefix };
   switch (call.method) {
     case "submit_records":
       return client.submitRecords(call.records, options);
@@ -57,11 +59,11 @@ async function runCall(client: Client, call: Call): Promise<unknown> {
     case "wait_for_draw":
       return client.waitForDraw(call.position);
     case "read_records":
-      return collectItems(client.readRecords(call.from_position, call as object));
+      return collectItems(client.readRecords(call.from_position, filter));
     case "read_draws":
-      return collectItems(client.readDraws(call.from_position, call as object));
+      return collectItems(client.readDraws(call.from_position, filter));
     case "follow_records":
-      return collectItems(client.followRecords(call.from_position, call as object), call.record_count);
+      return collectItems(client.followRecords(call.from_position, filter), call.record_count);
     default:
       throw new Error(`the driver has no method ${call.method}`);
   }

@@ -164,7 +164,7 @@ pub enum DrawStatus {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DrawPage {
     pub draws: Vec<Draw>,
-    /// With `key` or `kind`: the `from` of the next page.
+    /// The `from` of the next page, with a filter or `order=desc`. A descending page that reaches position 0 has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>, nullable = false)]
     pub next_position: Option<Position>,

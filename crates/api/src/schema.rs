@@ -34,6 +34,24 @@ pub struct FilterParameters {
     /// Only records with exactly this `kind`.
     #[param(nullable = false)]
     kind: Option<String>,
+    /// Only records whose `key` starts with this text.
+    #[param(nullable = false)]
+    key_prefix: Option<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, ToSchema)]
+#[schema(rename_all = "lowercase")]
+pub enum Order {
+    Asc,
+    Desc,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct OrderParameters {
+    /// `asc` by default. With `desc` the newest come first, and `from` is the highest position, by default the last.
+    #[param(nullable = false, inline)]
+    order: Option<Order>,
 }
 
 /// One leader's turn.
@@ -136,7 +154,7 @@ pub struct WriteRequestSchema {
 #[schema(as = RecordPage)]
 pub struct RecordPageSchema {
     records: Vec<SavedRecordSchema>,
-    /// With `key` or `kind`: the `from` of the next page.
+    /// The `from` of the next page, with a filter or `order=desc`. A descending page that reaches position 0 has none.
     #[schema(nullable = false)]
     next_position: Option<u64>,
 }

@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use fastbloom::BloomFilter;
 use parking_lot::Mutex;
-use wildgate_payload::{DecodedBatch, LabelFilter, Record, Request, SealedPayload, read_labels};
+use wildgate_payload::{
+    DecodedBatch, LabelFilter, Record, Request, SealedPayload, list_indexed_prefixes, read_labels,
+};
 use wildgate_types::{Digest, Height, History, Position};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -24,13 +26,19 @@ const MAX_SEALED_COUNT: usize = 256;
 
 /// `records` are canonical text.
 fn build_filter<'a>(records: impl Iterator<Item = &'a [u8]>) -> BloomFilter {
-    let (mut hashes, mut last_kind) = (Vec::new(), None);
+    let (mut hashes, mut last_kind, mut last_segment) = (Vec::new(), None, None);
     for [kind, key] in records.map(read_labels) {
         if kind != last_kind {
             hashes.extend(kind.map(xxh3_64));
             last_kind = kind;
         }
         hashes.extend(key.map(xxh3_64));
+        for (prefix, depth) in key.into_iter().flat_map(list_indexed_prefixes).zip(0..) {
+            // Most keys share their first segment, and each repeat would lengthen the sort.
+            if depth > 0 || last_segment.replace(prefix) != Some(prefix) {
+                hashes.push(xxh3_64(prefix));
+            }
+        }
     }
     hashes.sort_unstable();
     hashes.dedup();
@@ -54,7 +62,7 @@ impl LabelIndex {
         if filter.is_empty() {
             return position;
         }
-        let hashes: Vec<_> = filter.list_labels().map(xxh3_64).collect();
+        let hashes: Vec<_> = filter.list_index_terms().map(xxh3_64).collect();
         self.pages.find_candidate(position, &hashes)
     }
 
@@ -123,6 +131,21 @@ mod tests {
             index.observe_seal(&requests, &wildgate_payload::seal_batch(&committee, &requests).unwrap());
         }
         assert!(index.sealed.lock().len() <= MAX_SEALED_COUNT);
+    }
+
+    #[test]
+    fn key_prefix_skips_batches_by_its_last_indexed_separator() {
+        let index = LabelIndex::create(&std::env::temp_dir()).unwrap();
+        for key in ["user:1", "table/1/a/b/c", "table/2/a/b/c"] {
+            let record = format!(r#"{{"kind":"bet","key":"{key}","data":0}}"#);
+            index.pages.append_filter(1, build_filter([record.as_bytes()].into_iter()));
+        }
+        for (prefix, expected) in
+            [("", 0), ("tab", 0), ("user:", 0), ("table/2", 1), ("table/2/a/b/", 2), ("x/", 3)]
+        {
+            let filter = LabelFilter::default().with_key_prefix(Some(prefix));
+            assert_eq!(index.find_candidate(Position(0), &filter), Position(expected), "{prefix}");
+        }
     }
 
     #[test]

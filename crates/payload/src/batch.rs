@@ -187,7 +187,7 @@ impl DecodedBatch {
     /// The indexes of the records from `first_index` on that pass `filter`, ascending.
     pub fn list_matches(&self, first_index: usize, filter: &LabelFilter) -> impl Iterator<Item = usize> {
         // A search of the whole text is several times faster than a look at each record.
-        let search = self.content.as_ref().zip(filter.list_labels().last());
+        let search = self.content.as_ref().zip(filter.get_search_text());
         let finder = search.map(|(content, label)| (content, memmem::Finder::new(label)));
         let find_candidate = move |index: usize| match &finder {
             Some((Content { bytes, offsets, .. }, finder)) => {

@@ -18,7 +18,7 @@ pub use batch::{
 };
 pub use body::parse_request_body;
 pub use erasure::{RestoreError, SingleShardEncoder, encode_shards, rebuild_shard, restore_payload};
-pub use filter::{Label, LabelFilter, read_labels};
+pub use filter::{Label, LabelFilter, list_indexed_prefixes, read_labels};
 pub use json_text::JsonText;
 pub use layout::{MAX_BATCH_CONTENT_BYTES, Request, RequestSpan, hash_records};
 pub use record::{

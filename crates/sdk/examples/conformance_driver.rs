@@ -8,6 +8,9 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use wildgate_sdk::{Client, DrawKind, Error, Position, Record, RecordFilter, Round, WriteIdentity};
 
+/// That of the other SDKs in descending order.
+const FIRST_PAGE_LIMIT: usize = 10;
+
 #[derive(Deserialize)]
 struct Options {
     url: String,
@@ -43,8 +46,10 @@ struct Call {
     parameters: Shuffle,
     round: Option<Round>,
     position: Position,
-    from_position: Position,
+    from_position: Option<Position>,
+    order: String,
     key: Option<String>,
+    key_prefix: Option<String>,
     kind: Option<String>,
     record_count: usize,
 }
@@ -75,8 +80,7 @@ async fn submit_draw(client: &Client, record: Record, call: &Call) -> Result<Val
 }
 
 async fn follow_records(client: &Client, call: &Call) -> Result<Value, Error> {
-    let filter = RecordFilter { key: call.key.as_deref(), kind: call.kind.as_deref() };
-    let mut stream = client.select_records(filter).follow_records(call.from_position);
+    let mut stream = client.follow_records(call.from_position.unwrap_or_default());
     let mut records = Vec::new();
     while records.len() < call.record_count {
         records.push(stream.read_record().await?);
@@ -85,8 +89,9 @@ async fn follow_records(client: &Client, call: &Call) -> Result<Value, Error> {
 }
 
 async fn run_call(client: &Client, call: &Call) -> Result<Value, Error> {
-    let client =
-        &call.operation.as_ref().map_or_else(|| client.clone(), |name| client.select_operation(name));
+    let client = client.select_records(RecordFilter { key: call.key.as_deref(), kind: call.kind.as_deref() });
+    let client = call.key_prefix.iter().fold(client, |client, prefix| client.select_key_prefix(prefix));
+    let client = &call.operation.iter().fold(client, |client, name| client.select_operation(name));
     let mut records = Vec::new();
     for CaseRecord { kind, key, data } in &call.records {
         records.push(key.iter().fold(Record::new(kind, data)?, Record::with_key));
@@ -102,6 +107,12 @@ async fn run_call(client: &Client, call: &Call) -> Result<Value, Error> {
         ("submit_draw", _) => submit_draw(client, records.remove(0), call).await?,
         ("get_draw", _) => json!(client.get_draw(call.position).await?),
         ("wait_for_draw", _) => json!(client.wait_for_draw(call.position, Duration::from_secs(60)).await?),
+        ("read_records", _) if call.order == "desc" => {
+            json!(client.read_records_descending(call.from_position, FIRST_PAGE_LIMIT).await?)
+        }
+        ("read_draws", _) if call.order == "desc" => {
+            json!(client.read_draws_descending(call.from_position, FIRST_PAGE_LIMIT).await?)
+        }
         ("follow_records", _) => follow_records(client, call).await?,
         (method, _) => return Err(anyhow!("the driver has no method {method}").into()),
     })

@@ -28,6 +28,10 @@ pub struct Client {
     filter_query: Arc<str>,
 }
 
+fn format_parameter(name: &str, value: &str) -> String {
+    format!("&{name}={}", String::from_iter(form_urlencoded::byte_serialize(value.as_bytes())))
+}
+
 /// Selects the records with exactly this `key` and `kind`.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RecordFilter<'a> {
@@ -102,11 +106,19 @@ impl Client {
     /// A client whose `read_records`, `read_draws` and `follow_records` return only what `filter` selects.
     #[must_use]
     pub fn select_records(&self, filter: RecordFilter) -> Self {
-        let format_parameter = |(name, value): (&str, Option<&str>)| {
-            Some(format!("&{name}={}", String::from_iter(form_urlencoded::byte_serialize(value?.as_bytes()))))
-        };
-        let query: String =
-            [("key", filter.key), ("kind", filter.kind)].into_iter().filter_map(format_parameter).collect();
+        self.replace_filter("key", filter.key).replace_filter("kind", filter.kind)
+    }
+
+    /// A client whose reads also require a key that starts with `prefix`.
+    #[must_use]
+    pub fn select_key_prefix(&self, prefix: &str) -> Self {
+        self.replace_filter("key_prefix", Some(prefix))
+    }
+
+    fn replace_filter(&self, name: &str, value: Option<&str>) -> Self {
+        let others = form_urlencoded::parse(self.filter_query.as_bytes()).filter(|(other, _)| other != name);
+        let mut query = String::from_iter(others.map(|(name, value)| format_parameter(&name, &value)));
+        query.extend(value.map(|value| format_parameter(name, value)));
         Self { filter_query: query.into(), ..self.clone() }
     }
 
@@ -127,6 +139,29 @@ impl Client {
     /// At most `limit` records from position `from`; none only at the end of the log.
     pub async fn read_records(&self, from: Position, limit: usize) -> Result<Vec<SavedRecord>, Error> {
         Ok(serde_json::from_slice::<RecordPage>(&self.read_record_page(from, limit).await?)?.records)
+    }
+
+    /// At most `limit` records, newest first, from position `from` or else from the last; none only at the start of the log.
+    pub async fn read_records_descending(
+        &self,
+        from: Option<Position>,
+        limit: usize,
+    ) -> Result<Vec<SavedRecord>, Error> {
+        Ok(self.get_json::<RecordPage>(&self.format_descending_path("records", from, limit)).await?.records)
+    }
+
+    /// The draws of the records that `read_records_descending` returns.
+    pub async fn read_draws_descending(
+        &self,
+        from: Option<Position>,
+        limit: usize,
+    ) -> Result<Vec<Draw>, Error> {
+        Ok(self.get_json::<DrawPage>(&self.format_descending_path("draws", from, limit)).await?.draws)
+    }
+
+    fn format_descending_path(&self, route: &str, from: Option<Position>, limit: usize) -> String {
+        let from = from.map(|from| format!("from={from}&")).unwrap_or_default();
+        format!("/v1/{route}?{from}limit={limit}&order=desc{}", self.filter_query)
     }
 
     /// The unparsed body of `GET /v1/records`.

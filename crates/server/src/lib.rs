@@ -7,6 +7,7 @@ mod batch_cache;
 mod budget;
 mod client_socket;
 mod connection;
+mod descending_scan;
 mod disconnect;
 mod drand;
 mod event_source;

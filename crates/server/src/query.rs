@@ -7,6 +7,7 @@ use axum::extract::{FromRequestParts, Query};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, Uri};
 use wildgate_api::Problem;
+use wildgate_api::schema::Order;
 use wildgate_payload::LabelFilter;
 use wildgate_types::Position;
 
@@ -70,14 +71,26 @@ impl QueryParameters {
         &self,
         format: &'static ScanFormat,
         max_limit: usize,
-    ) -> Result<Scan, Problem> {
-        self.check_names(&["from", "limit", "key", "kind"])?;
-        let (from, limit) = self.parse_page(max_limit)?;
-        Ok(Scan { format, filter: self.parse_filter(), position: Position(from), limit })
+    ) -> Result<(Scan, Order), Problem> {
+        self.check_names(&["from", "limit", "key", "key_prefix", "kind", "order"])?;
+        let ((from, limit), order) = (self.parse_page(max_limit)?, self.parse_order()?);
+        let starts_at_end = order == Order::Desc && self.get_value("from").is_none();
+        let position = Position(if starts_at_end { u64::MAX } else { from });
+        Ok((Scan { format, filter: self.parse_filter(), position, limit }, order))
+    }
+
+    fn parse_order(&self) -> Result<Order, Problem> {
+        match self.get_value("order") {
+            None => Ok(Order::Asc),
+            Some(value) if value.eq_ignore_ascii_case("asc") => Ok(Order::Asc),
+            Some(value) if value.eq_ignore_ascii_case("desc") => Ok(Order::Desc),
+            Some(value) => Err(create_bad_request(format!("order is {value:?}; expected asc or desc"))),
+        }
     }
 
     pub fn parse_filter(&self) -> LabelFilter {
         LabelFilter::new(self.get_value("kind"), self.get_value("key"))
+            .with_key_prefix(self.get_value("key_prefix"))
     }
 
     /// A duration with a unit, or a number of seconds.

@@ -51,6 +51,10 @@ pub(crate) struct ScanOutput {
 }
 
 impl ScanOutput {
+    pub fn count_batch(&mut self) {
+        self.batch_count += usize::from(self.entry_count > 0);
+    }
+
     pub fn is_overdue(&self) -> bool {
         self.batch_count >= MAX_OUTPUT_BATCH_COUNT
     }
@@ -99,19 +103,24 @@ impl Scan {
         max_bytes: usize,
     ) -> bool {
         for index in batch.list_matches(self.position, self.format.kind, &self.filter) {
-            if output.entry_count == 0 {
-                self.open_page(&mut output.bytes);
-            }
-            (self.format.write_entry)(&mut output.bytes, ScannedRecord { reader, editor, batch, index });
-            output.entry_count += 1;
-            if output.entry_count == self.limit || output.bytes.len() >= max_bytes {
+            if self.append_entry(ScannedRecord { reader, editor, batch, index }, output, max_bytes) {
                 self.position = batch.get_position(index + 1);
                 return true;
             }
         }
         self.position = batch.get_end_position();
-        output.batch_count += usize::from(output.entry_count > 0);
+        output.count_batch();
         false
+    }
+
+    /// Returns true if `output` has reached `self.limit` or `max_bytes`.
+    pub fn append_entry(&self, entry: ScannedRecord<'_>, output: &mut ScanOutput, max_bytes: usize) -> bool {
+        if output.entry_count == 0 {
+            self.open_page(&mut output.bytes);
+        }
+        (self.format.write_entry)(&mut output.bytes, entry);
+        output.entry_count += 1;
+        output.entry_count == self.limit || output.bytes.len() >= max_bytes
     }
 
     fn open_page(&self, bytes: &mut Vec<u8>) {
@@ -122,6 +131,12 @@ impl Scan {
 
     /// The result counts against the response budget.
     pub fn finish_output(&self, reader: &ReadState, output: ScanOutput) -> Result<Chunk, Problem> {
+        let bytes = self.close_output(output, (!self.filter.is_empty()).then_some(self.position));
+        Ok(Chunk { bytes: reader.budget.charge_body(bytes)?, next_position: self.position })
+    }
+
+    /// A page gets `next_position` as its last field.
+    pub fn close_output(&self, output: ScanOutput, next_position: Option<Position>) -> Vec<u8> {
         let ScanOutput { mut bytes, entry_count, .. } = output;
         if self.format.page_name.is_some() {
             if entry_count == 0 {
@@ -129,11 +144,11 @@ impl Scan {
             }
             bytes.pop_if(|last| *last == b',');
             bytes.push(b']');
-            if !self.filter.is_empty() {
-                bytes.extend_from_slice(format!(",\"next_position\":{}", self.position).as_bytes());
+            if let Some(position) = next_position {
+                bytes.extend_from_slice(format!(",\"next_position\":{position}").as_bytes());
             }
             bytes.push(b'}');
         }
-        Ok(Chunk { bytes: reader.budget.charge_body(bytes)?, next_position: self.position })
+        bytes
     }
 }

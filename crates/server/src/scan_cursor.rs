@@ -6,11 +6,23 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use axum::body::Bytes;
 use axum::response::Response;
 use wildgate_api::Problem;
+use wildgate_api::schema::Order;
 
+use crate::descending_scan::read_descending_page;
 use crate::read_trace::ReadCursor;
 use crate::reader::ReadState;
 use crate::scan::{Chunk, Scan};
 use crate::shared_scan::Subscription;
+
+pub(crate) async fn read_ordered_page(
+    reader: ReadState,
+    (scan, order): (Scan, Order),
+) -> Result<Response, Problem> {
+    match order {
+        Order::Asc => ScanCursor::new(reader, scan).read_page().await,
+        Order::Desc => read_descending_page(reader, scan).await,
+    }
+}
 
 pub(crate) struct ScanCursor {
     reader: ReadState,

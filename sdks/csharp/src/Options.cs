@@ -45,18 +45,31 @@ public sealed record DrawOptions
     public string? Operation { get; init; }
 }
 
-/// <summary>Selects the records from a position on that have exactly this key and kind.</summary>
+/// <summary>Selects the records from a position on that pass every filter that is set.</summary>
 public record RecordFilter
 {
-    public long FromPosition { get; init; }
+    /// <summary>The default is 0, or the last record in descending order.</summary>
+    public long? FromPosition { get; init; }
 
     public string? Key { get; init; }
+
+    public string? KeyPrefix { get; init; }
 
     public string? Kind { get; init; }
 }
 
+public enum ReadOrder
+{
+    Asc,
+
+    /// <summary>The newest first, down to position 0.</summary>
+    Desc,
+}
+
 public sealed record ReadOptions : RecordFilter
 {
+    public ReadOrder Order { get; init; }
+
     /// <summary>Tells the findings that this read looks up the write or draw with that operation.</summary>
     public string? Operation { get; init; }
 }

@@ -11,6 +11,9 @@ public sealed class WildgateClient : IDisposable
 {
     private const int PageLimit = 10_000;
 
+    // A descending read usually stops after a few entries, so its limit starts at this value and grows by this factor.
+    private const int DescendingLimitFactor = 10;
+
     // Below the timeout of an attempt.
     private static readonly TimeSpan MaxDrawWait = TimeSpan.FromSeconds(5);
 
@@ -51,7 +54,7 @@ public sealed class WildgateClient : IDisposable
         LogRecord record, string drawId, DrawParameters parameters, DrawOptions? options = null, CancellationToken cancellationToken = default) =>
         writer.SubmitDrawAsync(record, drawId, parameters, options ?? new(), cancellationToken);
 
-    /// <summary>Yields the selected records, up to the end that the log has when the iteration starts.</summary>
+    /// <summary>Yields the selected records, up to the end that the log has when the iteration starts, or in descending order to its start.</summary>
     public IAsyncEnumerable<SavedRecord> ReadRecordsAsync(ReadOptions? options = null, CancellationToken cancellationToken = default) =>
         ReadPagesAsync<RecordPage, SavedRecord>("records", options ?? new(), record => record.Position, status => status.RecordCount, cancellationToken);
 
@@ -68,7 +71,7 @@ public sealed class WildgateClient : IDisposable
         RecordFilter? filter = null, [EnumeratorCancellation] CancellationToken cancellationToken = default)
     {
         filter ??= new();
-        var (position, query) = (filter.FromPosition, FormatFilter(filter));
+        var (position, query) = (filter.FromPosition ?? 0, FormatFilter(filter));
         while (true)
         {
             var path = $"/v1/records/stream?from={position}{query}";
@@ -127,15 +130,41 @@ public sealed class WildgateClient : IDisposable
     {
         static string FormatParameter(string name, string? value) => value is null ? "" : $"&{name}={Uri.EscapeDataString(value)}";
 
-        WildgateTest.NoteKey(filter.Key);
-        return FormatParameter("key", filter.Key) + FormatParameter("kind", filter.Kind);
+        WildgateTest.NoteKey(filter.Key ?? filter.KeyPrefix);
+        return FormatParameter("key", filter.Key) + FormatParameter("kind", filter.Kind) + FormatParameter("key_prefix", filter.KeyPrefix);
     }
 
-    private async IAsyncEnumerable<TItem> ReadPagesAsync<TPage, TItem>(
+    private IAsyncEnumerable<TItem> ReadPagesAsync<TPage, TItem>(
+        string route, ReadOptions options, Func<TItem, long> getIndex, Func<NetworkStatus, long> getEnd, CancellationToken cancellationToken)
+        where TPage : IPage<TItem> =>
+        options.Order == ReadOrder.Desc
+            ? ReadDescendingPagesAsync<TPage, TItem>(route, options, cancellationToken)
+            : ReadAscendingPagesAsync<TPage, TItem>(route, options, getIndex, getEnd, cancellationToken);
+
+    private async IAsyncEnumerable<TItem> ReadDescendingPagesAsync<TPage, TItem>(
+        string route, ReadOptions options, [EnumeratorCancellation] CancellationToken cancellationToken)
+        where TPage : IPage<TItem>
+    {
+        var (start, query, limit) = (options.FromPosition, FormatFilter(options), 1);
+        do
+        {
+            limit = Math.Min(limit * DescendingLimitFactor, PageLimit);
+            var path = $"/v1/{route}?{(start is null ? "" : $"from={start}&")}limit={limit}&order=desc{query}";
+            var page = await gateways.GetJsonAsync<TPage>(path, options.Operation, new(timeout), cancellationToken).ConfigureAwait(false);
+            foreach (var item in page.Items)
+            {
+                yield return item;
+            }
+            start = page.NextPosition;
+        }
+        while (start is not null);
+    }
+
+    private async IAsyncEnumerable<TItem> ReadAscendingPagesAsync<TPage, TItem>(
         string route, ReadOptions options, Func<TItem, long> getIndex, Func<NetworkStatus, long> getEnd, [EnumeratorCancellation] CancellationToken cancellationToken)
         where TPage : IPage<TItem>
     {
-        var (start, query) = (options.FromPosition, FormatFilter(options));
+        var (start, query) = (options.FromPosition ?? 0, FormatFilter(options));
         long? end = null;
         while (end is null || start < end)
         {

@@ -30,6 +30,8 @@ import { noteKey } from "./test-keys.js";
 import { type DrawOptions, encodeRecord, type WriteOptions, Writer } from "./writer.js";
 
 const PAGE_LIMIT = 10_000;
+/** A descending read usually stops after a few entries, so its limit starts at this value and grows by this factor. */
+const DESCENDING_LIMIT_FACTOR = 10;
 /** Below the timeout of an attempt. */
 const MAX_DRAW_WAIT_MS = 5000;
 /** An idle stream has a comment every 15 s. */
@@ -48,22 +50,27 @@ export interface ClientOptions {
   name?: string;
 }
 
-/** Selects the records with exactly this `key` and `kind`. */
+/** Selects the records with exactly this `key` and `kind`, and with a key that starts with `keyPrefix`. */
 export interface RecordFilter {
   key?: string;
   kind?: string;
+  keyPrefix?: string;
 }
 
 export interface ReadOptions extends RecordFilter {
+  /** With `desc`, a read starts at `fromPosition` or else at the last record, and ends at position 0. */
+  order?: "asc" | "desc";
   /** Tells the findings that this read looks up the write or draw with that `operation`. */
   operation?: string;
 }
 
-function formatFilter({ key, kind }: RecordFilter): string {
-  noteKey(key);
+function formatFilter({ key, kind, keyPrefix }: RecordFilter): string {
+  noteKey(key ?? keyPrefix);
   const formatParameter = (name: string, value?: string) =>
     value === undefined ? "" : `&${name}=${encodeURIComponent(value)}`;
-  return formatParameter("key", key) + formatParameter("kind", kind);
+  return (
+    formatParameter("key", key) + formatParameter("kind", kind) + formatParameter("key_prefix", keyPrefix)
+  );
 }
 
 /** Yields the `data` of the server-sent events in each chunk, until the connection ends or is lost. */
@@ -138,6 +145,33 @@ export class Client {
     return this.#writer.submitDraw(record, drawId, parameters, options, call);
   }
 
+  #readInOrder<T extends { position: number }>(
+    name: string,
+    from: number | undefined,
+    options: ReadOptions,
+  ): AsyncGenerator<T, void> {
+    const order: string = options.order ?? "asc";
+    if (order === "asc") return this.#readPages(name, from ?? 0, (item: T) => item.position, options);
+    if (order === "desc") return this.#readDescendingPages(name, from, options);
+    throw new TypeError(`order is ${JSON.stringify(order)}; expected "asc" or "desc"`);
+  }
+
+  async *#readDescendingPages<Name extends string, T>(
+    name: Name,
+    from: number | undefined,
+    { operation, ...filter }: ReadOptions,
+  ): AsyncGenerator<T, void> {
+    let limit = 1;
+    do {
+      limit = Math.min(limit * DESCENDING_LIMIT_FACTOR, PAGE_LIMIT);
+      const start = from === undefined ? "" : `from=${from}&`;
+      const path = `/v1/${name}?${start}limit=${limit}&order=desc${formatFilter(filter)}`;
+      const page = await this.#getJson<Record<Name, T[]> & { next_position?: number }>(path, operation);
+      yield* page[name];
+      from = page.next_position;
+    } while (from !== undefined);
+  }
+
   async *#readPages<Name extends string, T>(
     name: Name,
     from: number,
@@ -160,9 +194,9 @@ export class Client {
     } while (from < end);
   }
 
-  /** Yields the records from `fromPosition` to the present end of the log. */
-  readRecords(fromPosition = 0, options: ReadOptions = {}): AsyncGenerator<SavedRecord, void> {
-    return this.#readPages("records", fromPosition, (record) => record.position, options);
+  /** Yields the records from `fromPosition` to the present end of the log, or in descending `order` to its start. */
+  readRecords(fromPosition?: number, options: ReadOptions = {}): AsyncGenerator<SavedRecord, void> {
+    return this.#readInOrder("records", fromPosition, options);
   }
 
   readHeights(fromHeight = 0): AsyncGenerator<Height, void> {
@@ -170,8 +204,8 @@ export class Client {
   }
 
   /** Yields the draws, pending or ready, of the records that `readRecords` yields. */
-  readDraws(fromPosition = 0, options: ReadOptions = {}): AsyncGenerator<Draw, void> {
-    return this.#readPages("draws", fromPosition, (draw) => draw.position, options);
+  readDraws(fromPosition?: number, options: ReadOptions = {}): AsyncGenerator<Draw, void> {
+    return this.#readInOrder("draws", fromPosition, options);
   }
 
   /**

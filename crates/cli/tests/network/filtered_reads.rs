@@ -1,4 +1,4 @@
-//! `key` and `kind` on pages of records, pages of draws and the stream.
+//! `key`, `key_prefix`, `kind` and `order` on pages of records, pages of draws and the stream.
 
 use std::io::{BufRead, BufReader};
 
@@ -36,18 +36,39 @@ fn read_positions(url: &str, name: &str, filter: &[(&str, &str)]) -> Vec<u64> {
     }
 }
 
+/// Follows `next_position` up to the page without one.
+fn read_descending_positions(url: &str, name: &str, filter: &[(&str, &str)]) -> Vec<u64> {
+    let (mut positions, mut from) = (Vec::new(), String::new());
+    loop {
+        let request =
+            create_http_client().get(format!("{url}/v1/{name}?order=desc&limit=4{from}")).query(filter);
+        let page: Value = request.send().unwrap().error_for_status().unwrap().json().unwrap();
+        positions
+            .extend(page[name].as_array().unwrap().iter().map(|entry| entry["position"].as_u64().unwrap()));
+        let Some(position) = page.get("next_position") else { return positions };
+        from = format!("&from={position}");
+    }
+}
+
 fn check_filters(url: &str) {
     let key_filters = KEYS.iter().chain(&["table", ""]).map(|&key| vec![("key", key)]);
-    for filter in key_filters.chain([vec![("kind", "deal")], vec![("kind", "bet"), ("key", KEYS[1])]]) {
+    let prefixes =
+        KEYS.iter().chain(&["", "table/", "é \"", "able/"]).map(|&prefix| vec![("key_prefix", prefix)]);
+    let pairs = [vec![("kind", "bet"), ("key", KEYS[1])], vec![("kind", "bet"), ("key_prefix", "table/")]];
+    for filter in key_filters.chain(prefixes).chain([vec![("kind", "deal")]]).chain(pairs) {
         for name in ["records", "draws"] {
             let is_match = |&position: &u64| {
                 let record = build_record(position as usize);
-                filter.iter().all(|(field, value)| record[field] == *value)
-                    && (name == "records" || record["draw"].is_object())
+                filter.iter().all(|&(field, value)| match field {
+                    "key_prefix" => record["key"].as_str().is_some_and(|key| key.starts_with(value)),
+                    _ => record[field] == value,
+                }) && (name == "records" || record["draw"].is_object())
             };
             let expected: Vec<_> =
                 (0..(REQUEST_COUNT * RECORDS_PER_REQUEST) as u64).filter(is_match).collect();
             assert_eq!(read_positions(url, name, &filter), expected, "{url} {name} {filter:?}");
+            let reversed = Vec::from_iter(expected.into_iter().rev());
+            assert_eq!(read_descending_positions(url, name, &filter), reversed, "{url} {name} {filter:?}");
         }
     }
 }
@@ -71,6 +92,10 @@ fn pages_have_exactly_the_matching_records_on_every_node() {
     network.wait_until_settled();
     check_filters(&descriptor.gateway_url);
     assert!(network.get_json("/v1/records").get("next_position").is_none());
+    assert_eq!(
+        read_descending_positions(&descriptor.gateway_url, "draws", &[]),
+        Vec::from_iter((0..12).rev().map(|index| 5 * index))
+    );
 }
 
 #[test]
@@ -78,9 +103,14 @@ fn stream_resumes_and_follows_with_its_filter() {
     let network = TestNetwork::start(&["--validators", "4"]);
     network.submit_records("old", (0..10).map(build_record).collect());
     let request = create_http_client().get(network.read_descriptor().gateway_url + "/v1/records/stream");
-    let response = request.query(&[("key", KEYS[0])]).header("Last-Event-ID", "0").send().unwrap();
+    let open_stream =
+        |filter| request.try_clone().unwrap().query(&[filter]).header("Last-Event-ID", "0").send();
+    let responses = [("key", KEYS[0]), ("key_prefix", KEYS[0])].map(open_stream);
     network.submit_records("unmatched", (10..12).map(build_record).collect());
     network.submit_records("new", (12..14).map(build_record).collect());
-    let ids = BufReader::new(response).lines().map(Result::unwrap).filter(|line| line.starts_with("id: "));
-    assert_eq!(ids.take(3).collect::<Vec<_>>(), ["id: 4", "id: 8", "id: 12"]);
+    for (response, expected) in responses.into_iter().zip([&[4, 8, 12][..], &[1, 4, 5, 8, 9, 12, 13]]) {
+        let lines = BufReader::new(response.unwrap()).lines().map(Result::unwrap);
+        let ids = lines.filter_map(|line| line.strip_prefix("id: ")?.parse::<u64>().ok());
+        assert_eq!(Vec::from_iter(ids.take(expected.len())), expected);
+    }
 }

@@ -63,10 +63,11 @@ impl DirectReads {
         let threshold =
             if is_operator(node) { OPERATOR_THRESHOLD } else { usize::from(context.fault_limit) + 1 };
         if nodes.len() >= threshold || resource == Route::Proof {
-            self.first_reads.extend(nodes.iter().map(|node| ((target.key.clone(), *node, resource), None)));
+            self.first_reads
+                .extend(nodes.iter().map(|node| ((target.get_key().clone(), *node, resource), None)));
         } else if !target.kind.as_ref().is_some_and(|kind| context.settings.is_ignored_kind(kind)) {
             self.first_reads
-                .entry((target.key.clone(), node, resource))
+                .entry((target.get_key().clone(), node, resource))
                 .or_insert_with(|| Some((time_us, exchange.clone())));
         }
     }
@@ -108,7 +109,9 @@ impl DirectReads {
                 };
                 let position = match read.target.route {
                     Route::Draw(position) => Some(position),
-                    Route::Records | Route::Stream | Route::Draws => Some(read.target.from),
+                    Route::Records | Route::Stream | Route::Draws if !read.target.is_descending => {
+                        Some(read.target.from)
+                    }
                     _ => None,
                 };
                 Description {

@@ -61,8 +61,10 @@ pub(super) enum Route {
 pub(super) struct Target {
     pub route: Route,
     pub key: Option<SmolStr>,
+    pub key_prefix: Option<SmolStr>,
     pub kind: Option<SmolStr>,
     pub from: u64,
+    pub is_descending: bool,
 }
 
 impl Target {
@@ -82,6 +84,8 @@ impl Target {
         for (name, value) in form_urlencoded::parse(query.as_bytes()) {
             match &*name {
                 "key" => parsed.key = Some(value.into()),
+                "key_prefix" => parsed.key_prefix = Some(value.into()),
+                "order" => parsed.is_descending = value.eq_ignore_ascii_case("desc"),
                 "kind" => parsed.kind = Some(value.into()),
                 "from" => parsed.from = value.parse().unwrap_or(0),
                 _ => {}
@@ -90,8 +94,16 @@ impl Target {
         parsed
     }
 
+    /// What attributes the read to a key and to a test.
+    pub fn get_key(&self) -> &Option<SmolStr> {
+        if self.key.is_some() { &self.key } else { &self.key_prefix }
+    }
+
     pub fn matches_record(&self, record: &RecordSummary) -> bool {
+        let has_prefix =
+            |prefix: &SmolStr| record.key.as_ref().is_some_and(|key| key.starts_with(prefix.as_str()));
         (self.key.is_none() || self.key == record.key)
+            && self.key_prefix.as_ref().is_none_or(has_prefix)
             && self.kind.as_ref().is_none_or(|kind| *kind == record.kind)
             && (self.route != Route::Draws || record.draw.is_some())
     }
@@ -178,7 +190,7 @@ impl Exchange {
         self.list_records()
             .iter()
             .map(|record| &record.key)
-            .chain([&self.target.key])
+            .chain([self.target.get_key()])
             .flat_map(Option::as_deref)
     }
 
@@ -201,10 +213,12 @@ impl Exchange {
 
     /// Equal for the reads that ask for the same content.
     pub fn hash_read_content(&self) -> u64 {
-        let is_content =
-            |(name, value): &(Cow<str>, Cow<str>)| name != "wait" && (name != "from" || value != "0");
+        let is_descending = self.target.is_descending;
+        let is_content = |(name, value): &(Cow<str>, Cow<str>)| {
+            name != "wait" && name != "order" && (name != "from" || value != "0" || is_descending)
+        };
         let path = self.request.target.split('?').next();
-        hash_value((path, BTreeSet::from_iter(self.list_parameters().filter(is_content))))
+        hash_value((path, is_descending, BTreeSet::from_iter(self.list_parameters().filter(is_content))))
     }
 
     /// Whether both have one `Wildgate-Operation`; `None` unless both have that header.

@@ -86,7 +86,7 @@ pub(super) struct Description<'a, T> {
 impl<T: fmt::Display> Description<'_, T> {
     pub fn create_finding(mut self, context: &Context) -> Finding {
         let (exchange, record) = self.subject;
-        let key = record.map_or(&exchange.target.key, |record| &record.key).as_deref();
+        let key = record.map_or(exchange.target.get_key(), |record| &record.key).as_deref();
         let kind = record.map(|record| &record.kind).or(exchange.target.kind.as_ref());
         self.records.sort_by_key(|(location, _)| *location);
         let texts = self.records.iter().filter_map(|(location, record)| {

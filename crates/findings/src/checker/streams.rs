@@ -13,8 +13,8 @@ use super::exchange::{End, Exchange, Read, Route};
 use super::report::{Description, MISSING_ENTRIES, Report};
 use crate::FindingName;
 
-/// The `key` and the `kind`.
-type Filter = (Option<SmolStr>, Option<SmolStr>);
+/// The `key`, the `kind` and the `key_prefix`.
+type Filter = (Option<SmolStr>, Option<SmolStr>, Option<SmolStr>);
 
 struct BrokenStream {
     exchange: Arc<Exchange>,
@@ -36,10 +36,12 @@ struct FilterStreams {
 #[derive(Default)]
 pub(super) struct StreamTable {
     filters: HashMap<Filter, FilterStreams>,
+    /// The byte counts of the prefixes in `filters`.
+    prefix_lengths: BTreeSet<usize>,
 }
 
 fn get_filter(exchange: &Exchange) -> Filter {
-    (exchange.target.key.clone(), exchange.target.kind.clone())
+    (exchange.target.key.clone(), exchange.target.kind.clone(), exchange.target.key_prefix.clone())
 }
 
 impl StreamTable {
@@ -48,7 +50,8 @@ impl StreamTable {
             return;
         }
         let start = exchange.request.last_event_id.map_or(exchange.target.from, |id| id.saturating_add(1));
-        let (filter, is_unfiltered) = (get_filter(exchange), get_filter(exchange) == (None, None));
+        let (filter, is_unfiltered) = (get_filter(exchange), get_filter(exchange) == Filter::default());
+        self.prefix_lengths.extend(filter.2.as_ref().map(SmolStr::len));
         let FilterStreams { next_positions, broken, positions } = self.filters.entry(filter).or_default();
         next_positions.insert((exchange.node, exchange.request.id), start);
         let find_skipped = |stream: &BrokenStream| {
@@ -111,9 +114,13 @@ impl StreamTable {
         }
         for (_, position, record) in saved.list_records() {
             let (key, kind) = (&record.key, Some(record.kind.clone()));
-            for filter in [(key.clone(), None), (key.clone(), kind.clone()), (None, kind)] {
-                let streams = self.filters.get_mut(&filter).filter(|_| filter != (None, None));
-                streams.into_iter().for_each(|streams| _ = streams.positions.insert(position));
+            let prefixes = self.prefix_lengths.iter().filter_map(|length| key.as_ref()?.get(..*length));
+            for prefix in prefixes.map(|prefix| Some(SmolStr::new(prefix))).chain([None]) {
+                for (key, kind) in [(key, &None), (key, &kind), (&None, &kind), (&None, &None)] {
+                    let filter = (key.clone(), kind.clone(), prefix.clone());
+                    let streams = self.filters.get_mut(&filter).filter(|_| filter != Filter::default());
+                    streams.into_iter().for_each(|streams| _ = streams.positions.insert(position));
+                }
             }
         }
     }
@@ -129,6 +136,8 @@ impl StreamTable {
             streams.positions = streams.positions.split_off(positions.min().unwrap_or(&u64::MAX));
             !(streams.next_positions.is_empty() && streams.broken.is_empty())
         });
+        self.prefix_lengths =
+            self.filters.keys().filter_map(|(.., prefix)| Some(prefix.as_ref()?.len())).collect();
     }
 
     pub fn report_findings(&self, report: &mut Report) {

@@ -84,6 +84,30 @@ fn comparison_does_not_depend_on_wait_or_on_the_form_of_the_query() {
 }
 
 #[test]
+fn descending_page_is_compared_only_with_the_same_page() {
+    let newest = "/v1/records?order=desc";
+    assert_eq!(read_validators(&[(0, newest), (1, "/v1/records?order=DESC")]).exit_app(), []);
+    assert_eq!(read_validators(&[(0, "/v1/records"), (1, "/v1/records?order=asc")]).exit_app(), []);
+    for other in ["/v1/records", "/v1/records?order=desc&from=0"] {
+        assert_eq!(
+            read_validators(&[(0, newest), (1, other)]).exit_app(),
+            [(Proven, UnverifiedRead, vec![])]
+        );
+    }
+}
+
+#[test]
+fn page_resolves_a_lost_write_only_if_its_key_has_the_prefix() {
+    for (query, finding_count) in [("&key_prefix=table/", 0), ("&key_prefix=user/", 1)] {
+        let mut trace = Trace::new();
+        trace.operation = Some("bet");
+        trace.lose_records(Some("k"), &[create_bet("table/1", 1)]);
+        trace.read_page(query, 0);
+        assert_eq!(trace.finish_app().len(), finding_count, "{query}");
+    }
+}
+
+#[test]
 fn latest_round_is_compared_only_with_the_same_round_or_at_the_same_time() {
     for (target, round, pause_ms, finding_count) in [
         ("/public/latest", 2, 3_000, 1),

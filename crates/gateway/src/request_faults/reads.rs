@@ -35,6 +35,7 @@ struct ReadFaults {
 struct PageQuery {
     kind: Option<String>,
     key: Option<String>,
+    key_prefix: Option<String>,
     limit: Option<u64>,
 }
 
@@ -62,12 +63,12 @@ async fn answer_read(State(reads): State<Arc<ReadFaults>>, mut request: Request,
     let route = find_route(request.uri().path())
         .filter(|route| is_app_read && (has_faults || *route == STREAM_ROUTE));
     let Some(route) = route else { return next.run(request).await };
-    let Ok(Query(PageQuery { kind, key, limit })) = Query::try_from_uri(request.uri()) else {
+    let Ok(Query(PageQuery { kind, key, key_prefix, limit })) = Query::try_from_uri(request.uri()) else {
         return next.run(request).await;
     };
     let filter = match request.uri().path().strip_prefix(DRAW_ROUTE).map(str::to_owned) {
         Some(position) => reads.read_labels(&position).await.unwrap_or_default(),
-        None => Labels { kind, key, draw: None },
+        None => Labels { kind, key: key.or(key_prefix), draw: None },
     };
     let summary = RequestSummary::from_read(route, filter).with_client(request.headers());
     for candidates in reads.faults.selector.list_candidates(&summary) {

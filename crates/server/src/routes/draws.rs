@@ -3,7 +3,7 @@
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::Response;
-use wildgate_api::schema::{FilterParameters, PageParameters, ProblemResponse};
+use wildgate_api::schema::{FilterParameters, OrderParameters, PageParameters, ProblemResponse};
 use wildgate_api::{Draw, DrawPage, DrawStatus, Problem};
 use wildgate_types::{Height, Position};
 
@@ -11,7 +11,7 @@ use crate::loaded_batch::{EntryKind, LoadedBatch};
 use crate::query::{QueryParameters, parse_integer};
 use crate::reader::ReadState;
 use crate::scan::{ScanFormat, ScannedRecord};
-use crate::scan_cursor::ScanCursor;
+use crate::scan_cursor::read_ordered_page;
 use crate::scheduler::ReadSize;
 
 const MAX_PAGE_DRAW_COUNT: usize = 5_000;
@@ -76,14 +76,14 @@ async fn load_draw(reader: &ReadState, position: Position) -> Result<(Draw, Heig
 /// Reads the draws at or after position `from`.
 ///
 /// The page may be shorter than `limit`, and is empty only if the log has no further draw.
-#[utoipa::path(get, path = "/v1/draws", tag = "draws", params(PageParameters, FilterParameters), responses(
+#[utoipa::path(get, path = "/v1/draws", tag = "draws", params(PageParameters, FilterParameters, OrderParameters), responses(
     (status = 200, description = "Draws in position order", body = DrawPage),
 ))]
 pub(super) async fn list_draws(
     State(reader): State<ReadState>,
     query: QueryParameters,
 ) -> Result<Response, Problem> {
-    ScanCursor::new(reader, query.parse_page_scan(&PAGE_FORMAT, MAX_PAGE_DRAW_COUNT)?).read_page().await
+    read_ordered_page(reader, query.parse_page_scan(&PAGE_FORMAT, MAX_PAGE_DRAW_COUNT)?).await
 }
 
 fn write_page_entry(output: &mut Vec<u8>, entry: ScannedRecord<'_>) {

@@ -11,7 +11,7 @@ use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use wildgate_api::Problem;
-use wildgate_api::schema::{FilterParameters, PageParameters, RecordPageSchema};
+use wildgate_api::schema::{FilterParameters, OrderParameters, PageParameters, RecordPageSchema};
 use wildgate_payload::write_positioned_record;
 use wildgate_types::{Height, Position};
 
@@ -21,7 +21,7 @@ use crate::loaded_batch::EntryKind;
 use crate::query::{QueryParameters, parse_integer};
 use crate::reader::ReadState;
 use crate::scan::{Scan, ScanFormat, ScannedRecord};
-use crate::scan_cursor::ScanCursor;
+use crate::scan_cursor::{ScanCursor, read_ordered_page};
 
 const KEEP_ALIVE_PERIOD: Duration = Duration::from_secs(15);
 const KEEP_ALIVE_COMMENT: Bytes = Bytes::from_static(b": keep-alive\n\n");
@@ -66,14 +66,14 @@ fn write_event(output: &mut Vec<u8>, position: Position, height: Height, record:
 /// Reads records.
 ///
 /// The page starts at position `from`. It may be shorter than `limit`, and is empty only at the end of the log.
-#[utoipa::path(get, path = "/v1/records", tag = "records", params(PageParameters, FilterParameters), responses(
+#[utoipa::path(get, path = "/v1/records", tag = "records", params(PageParameters, FilterParameters, OrderParameters), responses(
     (status = 200, description = "Records in position order", body = RecordPageSchema),
 ))]
 pub(super) async fn list_records(
     State(reader): State<ReadState>,
     query: QueryParameters,
 ) -> Result<Response, Problem> {
-    ScanCursor::new(reader, query.parse_page_scan(&PAGE_FORMAT, usize::MAX)?).read_page().await
+    read_ordered_page(reader, query.parse_page_scan(&PAGE_FORMAT, usize::MAX)?).await
 }
 
 /// Follows the log as server-sent events.
@@ -91,7 +91,7 @@ pub(super) async fn stream_records(
     query: QueryParameters,
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
-    query.check_names(&["from", "key", "kind"])?;
+    query.check_names(&["from", "key", "key_prefix", "kind"])?;
     let mut position = Position(query.parse_from()?);
     if let Some(value) = headers.get("last-event-id") {
         position =

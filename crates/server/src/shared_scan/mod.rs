@@ -99,7 +99,11 @@ impl Subscriber {
 }
 
 /// A position from `position` on, such that no entry in between matches `scan`.
-async fn find_candidate(reader: &ReadState, scan: &Scan, position: Position) -> Result<Position, Problem> {
+pub(crate) async fn find_candidate(
+    reader: &ReadState,
+    scan: &Scan,
+    position: Position,
+) -> Result<Position, Problem> {
     let (log_end, mut candidate) =
         (reader.get_end_position(), reader.source.find_candidate(position, &scan.filter));
     if scan.format.kind == EntryKind::Record {

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, suppress
 from functools import partial
-from typing import Any, BinaryIO, cast
+from typing import Any, BinaryIO, Literal, cast
 from urllib.parse import urlencode
 
 import urllib3
@@ -33,6 +33,8 @@ from wildgate.model import (
 )
 
 PAGE_LIMIT = 10_000
+# A descending read usually stops after a few entries, so its limit starts at this value and grows by this factor.
+DESCENDING_LIMIT_FACTOR = 10
 # Below the timeout of an attempt.
 MAX_DRAW_WAIT_S = 5.0
 # An idle stream has a comment every 15 s.
@@ -134,10 +136,31 @@ class Client:
         call = self._writer.start_call(idempotency_key, self.timeout_s, round is not None, operation)
         return self._writer.submit_draw(record, draw_id, parameters, idempotency_key, round, on_round, call)
 
+    def _read_in_order(
+        self, name: str, start: int | None, order: str, operation: str | None, **filters: str | None
+    ) -> Iterator[Any]:
+        note_key(filters["key"] or filters["key_prefix"])
+        if order == "asc":
+            return self._read_pages(name, "position", start or 0, operation, **filters)
+        if order == "desc":
+            return self._read_descending_pages(name, start, operation, **filters)
+        raise ValueError(f"order is {order!r}; expected 'asc' or 'desc'")
+
+    def _read_descending_pages(
+        self, name: str, start: int | None, operation: str | None, **filters: str | None
+    ) -> Iterator[Any]:
+        limit = 1
+        while True:
+            limit = min(limit * DESCENDING_LIMIT_FACTOR, PAGE_LIMIT)
+            path = format_path(f"/v1/{name}", from_=start, limit=limit, order="desc", **filters)
+            page = self._get_json(path, operation)
+            yield from page[name]
+            if (start := page.get("next_position")) is None:
+                return
+
     def _read_pages(
         self, name: str, index_field: str, start: int, operation: str | None = None, **filters: str | None
     ) -> Iterator[Any]:
-        note_key(filters.get("key"))
         end: int | None = None
         while end is None or start < end:
             page = self._get_json(format_path(f"/v1/{name}", from_=start, limit=PAGE_LIMIT, **filters), operation)
@@ -150,27 +173,46 @@ class Client:
             yield from (entry for entry in page[name] if entry[index_field] < end)
 
     def read_records(
-        self, from_position: int = 0, *, key: str | None = None, kind: str | None = None, operation: str | None = None
+        self,
+        from_position: int | None = None,
+        *,
+        key: str | None = None,
+        kind: str | None = None,
+        key_prefix: str | None = None,
+        order: Literal["asc", "desc"] = "asc",
+        operation: str | None = None,
     ) -> Iterator[SavedRecord]:
-        """Yields the records from `from_position` to the present end of the log, or those with `key` and `kind`."""
-        return self._read_pages("records", "position", from_position, operation, key=key, kind=kind)
+        """Yields the records from `from_position` to the present end of the log that pass every given filter.
+
+        With `order="desc"`, it starts at `from_position` or else at the last record, and ends at position 0.
+        """
+        return self._read_in_order(
+            "records", from_position, order, operation, key=key, kind=kind, key_prefix=key_prefix
+        )
 
     def read_heights(self, from_height: int = 0) -> Iterator[Height]:
         return self._read_pages("heights", "height", from_height)
 
     def read_draws(
-        self, from_position: int = 0, *, key: str | None = None, kind: str | None = None, operation: str | None = None
+        self,
+        from_position: int | None = None,
+        *,
+        key: str | None = None,
+        kind: str | None = None,
+        key_prefix: str | None = None,
+        order: Literal["asc", "desc"] = "asc",
+        operation: str | None = None,
     ) -> Iterator[Draw]:
         """Yields the draws, pending or ready, of the records that `read_records` yields."""
-        return self._read_pages("draws", "position", from_position, operation, key=key, kind=kind)
+        return self._read_in_order("draws", from_position, order, operation, key=key, kind=kind, key_prefix=key_prefix)
 
     def follow_records(
-        self, from_position: int = 0, *, key: str | None = None, kind: str | None = None
+        self, from_position: int = 0, *, key: str | None = None, kind: str | None = None, key_prefix: str | None = None
     ) -> Iterator[SavedRecord]:
         """Yields records without end. After a lost connection it resumes with no gap and no repeat."""
-        note_key(key)
+        note_key(key or key_prefix)
         while True:
-            path = format_path("/v1/records/stream", from_=from_position, key=key, kind=kind)
+            path = format_path("/v1/records/stream", from_=from_position, key=key, kind=kind, key_prefix=key_prefix)
             endpoint, response = self._gateways.retry_read(partial(open_stream, path), Deadline(self.timeout_s), path)
             # A stream may end inside a character.
             with closing(response), suppress(urllib3.exceptions.HTTPError, UnicodeDecodeError):
