@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use wildgate_consensus::Input;
-use wildgate_producer::{CommitDeadline, Congestion, PendingBatch};
+use wildgate_producer::{CommitDeadline, Congestion, MIN_BASE_TIMEOUT, PendingBatch};
 use wildgate_types::{BatchHeader, Block, Message, Probe, Proposal, Rank, View};
 
 use crate::attack::AttackContext;
@@ -23,6 +23,10 @@ pub(crate) struct ProducerDeadline {
     latest_rank: Rank,
     /// The arrival times of the last two proposals, the latest first; `None` after a gap or for one without batches.
     arrival_times: [Option<Duration>; 2],
+}
+
+fn get_min_base_timeout(context: &AttackContext<'_>) -> Duration {
+    context.block_interval.max(MIN_BASE_TIMEOUT)
 }
 
 impl ProducerDeadline {
@@ -50,7 +54,7 @@ impl ProducerDeadline {
         }
         if let [Some(parent_time), Some(grandparent_time)] = self.arrival_times {
             let start_time = grandparent_time.max(parent_time.saturating_sub(self.get_base_timeout(context)));
-            self.congestion.record_commit(context.now - start_time, context.block_interval);
+            self.congestion.record_commit(context.now - start_time, get_min_base_timeout(context));
         }
         self.arrival_times = [(!block.batches.is_empty()).then_some(context.now), self.arrival_times[0]];
     }
@@ -72,7 +76,7 @@ impl ProducerDeadline {
     }
 
     fn get_base_timeout(&self, context: &AttackContext<'_>) -> Duration {
-        self.base_timeout.max(context.block_interval)
+        self.base_timeout.max(get_min_base_timeout(context))
     }
 
     /// Follows the replica's view and commits.
@@ -82,8 +86,9 @@ impl ProducerDeadline {
             self.batches.clear();
         }
         if context.is_leader() && self.turn.is_none() {
-            self.allowance =
-                self.congestion.compute_allowance(context.block_interval, self.get_base_timeout(context));
+            self.allowance = self
+                .congestion
+                .compute_allowance(get_min_base_timeout(context), self.get_base_timeout(context));
             self.turn = Some((view, CommitDeadline::new(context.now + self.allowance)));
         }
         if let Some((_, deadline)) = self.turn.as_mut().filter(|(_, deadline)| !deadline.has_certificate())

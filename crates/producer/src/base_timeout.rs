@@ -5,12 +5,18 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// A probe that takes at most this share of the configured block interval shows a quiet machine.
+use crate::deadline::COMMIT_FACTOR;
+
+/// A round of votes, a change of leader and a delay in the scheduler do not shorten with the block interval.
+pub const MIN_BASE_TIMEOUT: Duration = Duration::from_millis(20);
+/// A probe that takes at most this share of the least base timeout shows a quiet machine.
 const FREE_PROBE_FACTOR: f64 = 0.5;
-/// The base timeout exceeds that interval by this multiple of a probe's further time.
+/// The base timeout exceeds its minimum by this multiple of a probe's further time.
 const PROBE_FACTOR: f64 = 3.0;
 /// A machine that was busy twice will be busy again, so the two longest probe times decay with this half-life.
 const PEAK_HALF_LIFE: Duration = Duration::from_secs(2);
+/// They also decay by this factor with each commit that is on time at the least base timeout, which shows a quiet machine.
+const PEAK_DECAY_PER_COMMIT: f64 = 0.8;
 /// A longer probe shows an outage or a slow network, and counts only until the next probe or commit.
 const MAX_PEAK: Duration = Duration::from_millis(80);
 
@@ -60,9 +66,9 @@ pub(crate) struct BaseTimeout {
 }
 
 impl BaseTimeout {
-    /// `minimum` is the configured block interval.
-    pub fn new(minimum: Duration) -> Self {
-        Self { minimum, ..Self::default() }
+    /// `block_interval` is the configured one.
+    pub fn new(block_interval: Duration) -> Self {
+        Self { minimum: block_interval.max(MIN_BASE_TIMEOUT), ..Self::default() }
     }
 
     pub fn get_minimum(&self) -> Duration {
@@ -107,6 +113,13 @@ impl BaseTimeout {
         self.slowest_reply = self.slowest_reply.max(duration);
         // The probe at a failure may have taken as long as an outage that has ended since.
         self.backoff = self.backoff.min(self.get_measured_value() + self.step_sum + MAX_BACKOFF_STEP);
+    }
+
+    /// `latency` is that of a commit's oldest record.
+    pub fn decay_peaks(&mut self, latency: Duration) {
+        if latency <= self.minimum.mul_f64(COMMIT_FACTOR) {
+            self.peak_probes = self.peak_probes.map(|peak| peak.mul_f64(PEAK_DECAY_PER_COMMIT));
+        }
     }
 
     pub fn record_reply(&mut self, duration: Duration) {

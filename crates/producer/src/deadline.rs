@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 /// From the arrival of a batch's first record.
-const COMMIT_FACTOR: f64 = 3.0;
+pub(crate) const COMMIT_FACTOR: f64 = 3.0;
 /// From the start of a turn to its first certificate,
 const FIRST_CERTIFICATE_FACTOR: f64 = 1.2;
 /// and from there to its first commit. A turn's first blocks are not paced.

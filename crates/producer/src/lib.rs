@@ -32,6 +32,7 @@ mod stream;
 mod transfer;
 mod transfer_notice;
 
+pub use base_timeout::MIN_BASE_TIMEOUT;
 pub use congestion::Congestion;
 pub use deadline::{CommitDeadline, PendingBatch};
 pub use forcing::MAX_PENDING_OUTCOME_BYTES;

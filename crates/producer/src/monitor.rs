@@ -277,6 +277,7 @@ impl LeaderMonitor {
         let latency =
             now.saturating_sub(oldest.start_time + self.spacing + self.round_trip * COMMIT_ROUND_TRIP_COUNT);
         self.congestion.record_commit(latency, self.base_timeout.get_minimum());
+        self.base_timeout.decay_peaks(latency);
         let (base_timeout, oldest) = (self.get_base_timeout(), self.add_allowance(oldest));
         self.transfer.record_commit(now);
         self.foreign_backlog_bytes = 0;

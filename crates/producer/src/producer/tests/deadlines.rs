@@ -137,6 +137,34 @@ fn one_slow_probe_leaves_no_trace_and_two_raise_the_base_timeout_for_seconds() {
 }
 
 #[test]
+fn slow_probes_count_only_until_commits_show_a_quiet_machine() {
+    let base_timeouts = [2 * INTERVAL, 4 * INTERVAL].map(|latency| {
+        let mut fixture = Fixture::start_active();
+        for _ in 0..2 {
+            let header = fixture.send_requests(&[1]);
+            fixture.now.elapsed += Duration::from_secs(1);
+            let probe = fixture.poll_probe();
+            fixture.now.elapsed += INTERVAL;
+            (0..3).for_each(|sender| fixture.deliver_probe_reply(sender, probe.view, probe.probe_id));
+            fixture.commit_batches(vec![header]);
+        }
+        (0..4).for_each(|_| fixture.complete_batch(latency));
+        fixture.producer.monitor.get_block_interval()
+    });
+    assert!(base_timeouts[0] == INTERVAL && base_timeouts[1] > INTERVAL * 3 / 2, "{base_timeouts:?}");
+}
+
+#[test]
+fn base_timeout_does_not_follow_a_block_interval_below_20_ms() {
+    let values = [5, 20, 30].map(|interval_ms| {
+        let mut base_timeout = crate::base_timeout::BaseTimeout::new(Duration::from_millis(interval_ms));
+        base_timeout.record_probe(Duration::ZERO, Duration::from_millis(10), false);
+        base_timeout.get_value().as_millis()
+    });
+    assert_eq!(values, [20, 20, 30]);
+}
+
+#[test]
 fn commit_keeps_as_much_of_a_slow_probe_as_an_open_one_has_taken() {
     let values = [Duration::ZERO, 2 * INTERVAL, 20 * INTERVAL].map(|open_probe_age| {
         let mut base_timeout = crate::base_timeout::BaseTimeout::new(INTERVAL);
