@@ -1,6 +1,7 @@
 //! Passes the verified draws to the inspector that finds the app's defects.
 
 use wildgate_control::DataDir;
+use wildgate_control::rendezvous::RendezvousFile;
 use wildgate_control::settings::Settings;
 use wildgate_findings::{FindingSettings, LogInspector, LoggedDraw};
 use wildgate_node::data_dir::read_versioned_json;
@@ -12,7 +13,8 @@ use crate::records::LocatedBatch;
 
 /// The audit of the promises needs no scenario, so a directory without one gets the defaults.
 pub fn read_finding_settings(data_dir: &DataDir) -> FindingSettings {
-    let settings = read_versioned_json::<Settings>(&data_dir.get_settings_path());
+    let settings = read_versioned_json::<Settings>(&data_dir.get_settings_path()).ok();
+    let settings = settings.or_else(|| Some(RendezvousFile::read_network(data_dir).ok()??.settings));
     settings.map(|settings| settings.scenario.findings).unwrap_or_default()
 }
 

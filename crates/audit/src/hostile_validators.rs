@@ -19,7 +19,7 @@ pub(crate) fn list_hostile_validators(
     notes: &mut Vec<String>,
 ) -> Vec<ValidatorIndex> {
     let mut reported = Vec::new();
-    if descriptor.machines.len() > 1 {
+    if descriptor.validators.iter().any(|node| node.data_dir.is_none()) {
         match fetch_state(descriptor) {
             Ok(state) => reported = state.validators,
             Err(error) => {

@@ -60,7 +60,7 @@ async fn find_running_network(launch: &LaunchOptions) -> Result<Option<Network>>
         return Ok(None);
     }
     ensure!(
-        launch.network == NetworkOptions::default(),
+        launch.network == NetworkOptions::default() && launch.machines.machine_count.is_none(),
         "a network is already running in {}; omit the options that describe a new one, or stop it with `wildgate down`",
         network.get_data_dir().display()
     );

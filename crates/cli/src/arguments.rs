@@ -4,7 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use wildgate_control::access::{CONTROL_TOKEN_VARIABLE, CONTROL_URL_VARIABLE, read_token_variable};
+use wildgate_control::rendezvous::MachineOptions;
 use wildgate_control::{AccessOptions, ControlClient, LaunchOptions, NetworkDescriptor, NetworkOptions};
+
+use crate::output::print_diagnostic;
 
 const DEFAULT_DATA_DIR: &str = ".wildgate";
 
@@ -65,11 +68,22 @@ pub struct LaunchArguments {
     pub network: NetworkOptions,
     #[command(flatten)]
     pub access: AccessOptions,
+    #[command(flatten)]
+    pub machines: MachineOptions,
 }
 
 impl LaunchArguments {
     pub fn create_options(&self, data_dir: Option<PathBuf>) -> LaunchOptions {
-        let Self { from_dir, network, access } = self.clone();
-        LaunchOptions { network, data_dir, from_dir, access, ..LaunchOptions::default() }
+        let Self { from_dir, network, access, machines } = self.clone();
+        let print_notice = Some(print_diagnostic as fn(String));
+        LaunchOptions {
+            network,
+            data_dir,
+            from_dir,
+            access,
+            machines,
+            print_notice,
+            ..LaunchOptions::default()
+        }
     }
 }

@@ -36,7 +36,7 @@ impl AccessOptions {
 }
 
 /// Accepts a DNS name or the IP address of one machine, and returns it in lower case.
-pub(crate) fn parse_host(host: &str) -> Result<String> {
+pub fn parse_host(host: &str) -> Result<String> {
     let is_label = |label: &str| {
         !label.is_empty()
             && label.chars().all(|character| character.is_ascii_alphanumeric() || "-_".contains(character))

@@ -24,6 +24,7 @@ pub fn derive_instance_id(network_id: Digest, inode: u64, copy_id: u32) -> Strin
 pub struct NetworkAddresses {
     pub settings: Settings,
     pub network_id: Digest,
+    /// The port that this machine has bound. The placement's takes precedence.
     pub control_port: u16,
     /// `None` on several machines, whose directories are copies by design.
     pub directory_inode: Option<u64>,
@@ -42,7 +43,8 @@ impl NetworkAddresses {
     }
 
     fn get_addresses(&self, identity: Peer, machine: usize) -> NodeAddresses {
-        let ports = self.bound_ports.get(&identity).copied().unwrap_or(self.settings.get_ports(identity));
+        let ports =
+            self.bound_ports.get(&identity).copied().unwrap_or(self.settings.get_ports(identity, machine));
         let format_address = |port| self.settings.placement.format_address(machine, port);
         let http = match identity {
             Peer::Producer(_) => self.format_listen_address(machine, ports.http),
@@ -88,7 +90,8 @@ impl NetworkAddresses {
     }
 
     pub fn get_control_url(&self, machine: usize) -> String {
-        format!("http://{}", self.format_listen_address(machine, self.control_port))
+        let port = self.settings.placement.get_base_port(machine).unwrap_or(self.control_port);
+        format!("http://{}", self.format_listen_address(machine, port))
     }
 
     /// The descriptor without pids and data directories.

@@ -85,6 +85,12 @@ impl NetworkDescriptor {
         }
     }
 
+    /// Makes `machine` the one that clients ask first.
+    pub fn select_machine(&mut self, machine: usize) {
+        self.control_url.clone_from(&self.machines[machine].control_url);
+        self.dashboard_url = format_dashboard_url(&self.control_url, &self.control_token);
+    }
+
     fn clear_pids(mut self) -> Self {
         let nodes = self.gateways.iter_mut().chain(&mut self.validators).chain(&mut self.operators);
         nodes.for_each(|node| node.pid = None);

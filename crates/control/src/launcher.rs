@@ -4,6 +4,9 @@
 //! `LauncherMessage`s. The supervisor answers with one `LaunchResult`. Unless it was detached, it stops
 //! the network at the end of its input, which also covers a launcher that was killed. A launcher that has
 //! sent `ExpectSnapshot` gets a `NetworkSnapshot` as the last line of the output.
+//!
+//! With `--machines`, the child is a rendezvous. It sends no snapshot, and its `LaunchResult` may follow lines with one
+//! JSON string each, which are notices for the user.
 
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
@@ -25,6 +28,7 @@ use crate::descriptor::NetworkDescriptor;
 use crate::lease::get_expired_lease;
 use crate::lock::STOP_TIMEOUT;
 use crate::network_options::NetworkOptions;
+use crate::rendezvous::{MachineOptions, RENDEZVOUS_COMMAND};
 use crate::scenario::Scenario;
 use crate::settings::select_scenario;
 use crate::snapshot::{RestoreSource, RestoreSummary, check_restore_target};
@@ -46,10 +50,43 @@ pub struct LaunchOptions {
     pub access: AccessOptions,
     /// The machine to start, of a network that `init_network` wrote.
     pub host: Option<String>,
+    pub machines: MachineOptions,
+    /// Gets the progress and the warnings of a launch on `machines`.
+    pub print_notice: Option<fn(String)>,
     /// The CPUs that the network may use; empty for those of this process.
     pub cores: Vec<usize>,
     /// The `wildgate` binary; `None` for the current executable.
     pub executable: Option<PathBuf>,
+}
+
+impl LaunchOptions {
+    /// The directory, unless it is temporary, and `LaunchRequest::scenario` and `has_seed`.
+    fn select_network(&self, source: Option<&Path>) -> Result<(Option<DataDir>, Scenario, bool)> {
+        let data_dir = self.data_dir.as_deref().map(DataDir::new).transpose()?;
+        if self.machines.machine_count.is_some() {
+            ensure!(self.cores.is_empty(), "--cores cannot pin the machines of --machines");
+            let (scenario, has_seed) =
+                self.machines.select_scenario(&self.network, data_dir.as_ref(), source)?;
+            return Ok((data_dir, scenario, has_seed));
+        }
+        let (data_dir, scenario) = match (source, &self.data_dir) {
+            (Some(source), _) => {
+                let scenario =
+                    RestoreSource::open_source(source)?.manifest.select_scenario(&self.network, source)?;
+                data_dir.iter().try_for_each(check_restore_target)?;
+                (data_dir, scenario)
+            }
+            (None, Some(path)) => {
+                let (data_dir, scenario) = select_scenario(path, &self.network, self.host.as_deref())?;
+                (Some(data_dir), scenario)
+            }
+            (None, None) => {
+                ensure!(self.host.is_none(), "host requires the data_dir that `wildgate init` wrote");
+                (None, self.network.create_scenario()?)
+            }
+        };
+        Ok((data_dir, scenario, false))
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,6 +98,9 @@ pub struct LaunchRequest {
     /// The content of the lease whose expiry the launcher has waited for.
     pub expired_lease: Option<Vec<u8>>,
     pub scenario: Scenario,
+    /// Whether the user has chosen the scenario's seed. It is set only with `machines`.
+    pub has_seed: bool,
+    pub machines: MachineOptions,
     pub port: Option<u16>,
     pub access: AccessOptions,
     pub cores: Vec<usize>,
@@ -126,26 +166,11 @@ impl LaunchedNetwork {
         let cleanup = tokio::task::spawn_blocking(remove_orphaned_directories);
         let source = options.from_dir.as_deref().map(std::path::absolute).transpose()?;
         ensure!(source.iter().all(|path| path.to_str().is_some()), "the path of --from is not UTF-8");
-        let (data_dir, scenario) = match (&source, &options.data_dir) {
-            (Some(source), path) => {
-                let scenario =
-                    RestoreSource::open_source(source)?.manifest.select_scenario(&options.network, source)?;
-                let data_dir = path.as_deref().map(DataDir::new).transpose()?;
-                data_dir.iter().try_for_each(check_restore_target)?;
-                (data_dir, scenario)
-            }
-            (None, Some(path)) => {
-                let (data_dir, scenario) = select_scenario(path, &options.network, options.host.as_deref())?;
-                (Some(data_dir), scenario)
-            }
-            (None, None) => {
-                ensure!(options.host.is_none(), "host requires the data_dir that `wildgate init` wrote");
-                (None, options.network.create_scenario()?)
-            }
-        };
+        let (data_dir, scenario, has_seed) = options.select_network(source.as_deref())?;
+        let has_machines = options.machines.machine_count.is_some();
         let executable = options.executable.map_or_else(std::env::current_exe, Ok)?;
         let mut supervisor = Command::new(&executable)
-            .arg(SUPERVISOR_COMMAND)
+            .arg(if has_machines { RENDEZVOUS_COMMAND } else { SUPERVISOR_COMMAND })
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
@@ -166,6 +191,8 @@ impl LaunchedNetwork {
             source,
             expired_lease: get_expired_lease(),
             scenario,
+            has_seed,
+            machines: options.machines,
             port: options.network.port,
             access: options.access,
             cores: options.cores,
@@ -175,7 +202,7 @@ impl LaunchedNetwork {
         let request_launch = async {
             // If the supervisor has exited, the next read reports that with its cause.
             let _ = input.write_all(&encode_line(&request)).await;
-            read_launch_result(&mut supervisor, &mut output, &data_dir).await
+            read_launch_result(&mut supervisor, &mut output, &data_dir, options.print_notice).await
         };
         let response = tokio::select! {
             response = request_launch => response,
@@ -312,8 +339,14 @@ async fn read_launch_result(
     supervisor: &mut Child,
     output: &mut BufReader<ChildStdout>,
     data_dir: &DataDir,
+    print_notice: Option<fn(String)>,
 ) -> Result<LaunchResponse> {
-    let Some(line) = output.lines().next_line().await? else {
+    let mut line = output.lines().next_line().await?;
+    while let Some(Ok(notice)) = line.as_deref().map(serde_json::from_str::<String>) {
+        print_notice.inspect(|print_notice| print_notice(notice));
+        line = output.lines().next_line().await?;
+    }
+    let Some(line) = line else {
         // The supervisor writes here only until it has opened its log.
         let (mut errors, mut text) =
             (supervisor.stderr.take().context("the supervisor has no standard error")?, String::new());

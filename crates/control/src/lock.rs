@@ -171,7 +171,7 @@ fn is_release_expected(data_dir: &DataDir, start_time: Instant) -> Result<bool> 
 }
 
 /// Blocks until no process of the network is left. Fails if it is running.
-pub(crate) fn wait_for_killed_processes(data_dir: &DataDir) -> Result<()> {
+pub fn wait_for_killed_processes(data_dir: &DataDir) -> Result<()> {
     let start_time = Instant::now();
     while is_running(data_dir)? {
         ensure!(is_release_expected(data_dir, start_time)?, "the network is running");
@@ -229,7 +229,8 @@ pub async fn stop_network(path: &Path, scope: StopScope) -> Result<Vec<String>> 
     }
     let data_dir = DataDir::new(path)?;
     // The local processes are stopped even if the descriptor is missing or unreadable.
-    let unreachable_urls = request_machine_stops(&data_dir, is_running(&data_dir)?).await;
+    let unreachable_urls =
+        request_machine_stops(&data_dir, is_running(&data_dir)? && !is_client_dir(&data_dir)?).await;
     stop_local_processes(&data_dir).await?;
     unreachable_urls
 }

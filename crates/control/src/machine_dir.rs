@@ -7,7 +7,7 @@ use wildgate_node::data_dir::{DataDir, is_present};
 
 use crate::descriptor::NetworkDescriptor;
 
-/// Whether this is the directory that `init` writes for clients. It has no supervisor of its own.
+/// Whether this is the directory that `init` or a rendezvous writes for clients. It has no nodes of its own.
 pub(crate) fn is_client_dir(data_dir: &DataDir) -> Result<bool> {
     Ok(is_present(&data_dir.get_descriptor_path())?
         && !is_present(&data_dir.get_settings_path())?

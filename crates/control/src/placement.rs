@@ -13,11 +13,14 @@ const FIRST_GATEWAY_OFFSET: usize = 1;
 const FIRST_OPERATOR_OFFSET: usize = FIRST_GATEWAY_OFFSET + MAX_GATEWAY_COUNT as usize;
 const FIRST_VALIDATOR_OFFSET: usize = FIRST_OPERATOR_OFFSET + 2 * OPERATOR_COUNT;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
     pub hosts: Vec<String>,
     /// The control port of every machine, which the other ports follow; `None` for any free ports.
     pub base_port: Option<u16>,
+    /// By machine index, in place of `base_port`. Machines that join choose their own.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub base_ports: Vec<u16>,
     /// The count of the last `hosts`, which run only gateways. If it is 0, gateways run beside validators.
     #[serde(default)]
     pub gateway_host_count: usize,
@@ -30,14 +33,29 @@ pub struct Ports {
     pub http: u16,
 }
 
-fn parse_loopback_address(host: &str) -> Option<IpAddr> {
+pub fn parse_loopback_address(host: &str) -> Option<IpAddr> {
     let address = if host == "localhost" { Some(Ipv4Addr::LOCALHOST.into()) } else { host.parse().ok() };
     address.filter(IpAddr::is_loopback)
 }
 
+/// Off loopback this is the wildcard address: a machine's own name often resolves to loopback,
+/// and its public address may belong to a NAT router. A name may have addresses of either family, so it gets the
+/// dual-stack wildcard unless the machine has no IPv6.
+pub fn select_bind_address(host: &str) -> IpAddr {
+    let has_ipv6 = |_| std::net::UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok();
+    let is_ipv6 = host.parse::<IpAddr>().map_or_else(has_ipv6, |address| address.is_ipv6());
+    let wildcard = if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
+    parse_loopback_address(host).unwrap_or(wildcard)
+}
+
 impl Placement {
     pub fn create_local() -> Self {
-        Self { hosts: vec![Ipv4Addr::LOCALHOST.to_string()], base_port: None, gateway_host_count: 0 }
+        Self { hosts: vec![Ipv4Addr::LOCALHOST.to_string()], ..Self::default() }
+    }
+
+    /// The control port of `machine`; `None` for any free port.
+    pub fn get_base_port(&self, machine: usize) -> Option<u16> {
+        self.base_ports.get(machine).copied().or(self.base_port)
     }
 
     pub fn is_loopback(&self) -> bool {
@@ -87,9 +105,9 @@ impl Placement {
         FIRST_VALIDATOR_OFFSET + 2 * self.count_validators(0, validator_count)
     }
 
-    /// A gateway has the same port on every machine, so that it can move.
-    pub fn get_ports(&self, identity: Peer) -> Ports {
-        let Some(base_port) = self.base_port else { return Ports::default() };
+    /// The ports of `identity` on `machine`. Every machine reserves the port of every gateway, so that it can move.
+    pub fn get_ports(&self, identity: Peer, machine: usize) -> Ports {
+        let Some(base_port) = self.get_base_port(machine) else { return Ports::default() };
         let get_port = |offset: usize| base_port.saturating_add(offset as u16);
         let offset = match identity {
             Peer::Producer(index) => {
@@ -103,15 +121,8 @@ impl Placement {
         Ports { peer: get_port(offset), http: get_port(offset + 1) }
     }
 
-    /// Off loopback this is the wildcard address: a machine's own name often resolves to loopback,
-    /// and its public address may belong to a NAT router. A name may have addresses of either family, so it gets the
-    /// dual-stack wildcard unless the machine has no IPv6.
     pub fn get_bind_address(&self, machine: usize) -> IpAddr {
-        let host = &self.hosts[machine];
-        let has_ipv6 = |_| std::net::UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok();
-        let is_ipv6 = host.parse::<IpAddr>().map_or_else(has_ipv6, |address| address.is_ipv6());
-        let wildcard = if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
-        parse_loopback_address(host).unwrap_or(wildcard)
+        select_bind_address(&self.hosts[machine])
     }
 
     pub fn format_address(&self, machine: usize, port: u16) -> String {
@@ -138,12 +149,12 @@ mod tests {
             validator_count in 4u16..200, host_count in 2usize..40, gateway_host_count in 0usize..2,
         ) {
             let hosts = (0..host_count + gateway_host_count).map(|index| index.to_string()).collect();
-            let placement = Placement { hosts, base_port: Some(1_000), gateway_host_count };
+            let placement = Placement { hosts, base_port: Some(1_000), gateway_host_count, base_ports: Vec::new() };
             let scenario = Scenario { validators: Some(validator_count), ..Scenario::default() };
             let (mut addresses, mut validator_counts) = (BTreeSet::new(), vec![0; placement.hosts.len()]);
             for identity in scenario.list_processes() {
                 let machine = placement.get_machine(identity);
-                prop_assert!(addresses.insert((machine, placement.get_ports(identity).http)));
+                prop_assert!(addresses.insert((machine, placement.get_ports(identity, machine).http)));
                 prop_assert_eq!(machine == host_count, gateway_host_count > 0 && matches!(identity, Peer::Producer(_)));
                 validator_counts[machine] += usize::from(matches!(identity, Peer::Validator(_)));
             }

@@ -120,17 +120,17 @@ impl Settings {
         self.access.listen.unwrap_or(self.placement.get_bind_address(self.machine))
     }
 
-    /// Whether `init` wrote this directory.
+    /// Whether `init` or `join` wrote this directory.
     pub fn is_spread(&self) -> bool {
-        self.placement.base_port.is_some()
+        self.placement.get_base_port(0).is_some()
     }
 
     pub fn get_quorum(&self) -> usize {
         (self.scenario.get_node_count(Role::Validator) - self.scenario.get_fault_limit()).into()
     }
 
-    pub fn get_ports(&self, identity: Peer) -> Ports {
-        let ports = self.placement.get_ports(identity);
+    pub fn get_ports(&self, identity: Peer, machine: usize) -> Ports {
+        let ports = self.placement.get_ports(identity, machine);
         let chosen_port = self.port.filter(|_| identity == Role::Gateway.to_identity(0));
         Ports { http: chosen_port.unwrap_or(ports.http), ..ports }
     }
@@ -200,7 +200,7 @@ impl Settings {
     }
 
     /// As `write_static_files`, and first writes the settings, which mark the other files as ours.
-    pub(crate) fn write_files(&self, data_dir: &DataDir, genesis: &Genesis, keys: &[KeyFile]) -> Result<()> {
+    pub fn write_files(&self, data_dir: &DataDir, genesis: &Genesis, keys: &[KeyFile]) -> Result<()> {
         write_json_durably(&data_dir.get_settings_path(), self)?;
         self.write_static_files(data_dir, genesis, keys)
     }
@@ -213,13 +213,14 @@ impl Settings {
         keys: &[KeyFile],
     ) -> Result<()> {
         write_json(&data_dir.get_genesis_path(), genesis)?;
-        let is_needed = |key: &&KeyFile| {
-            self.placement.get_machine(key.identity) == self.machine || key.identity == self.get_auditor()
-        };
         keys.iter()
-            .filter(is_needed)
+            .filter(|key| self.needs_key(self.machine, key.identity))
             .try_for_each(|key| write_json(&data_dir.get_key_path(key.identity), key))?;
         data_dir.fsync_static_files()
+    }
+
+    pub fn needs_key(&self, machine: usize, owner: Peer) -> bool {
+        self.placement.get_machine(owner) == machine || owner == self.get_auditor()
     }
 
     /// `audit` and `export` connect to validators as the last writer, so every directory has its key.
@@ -303,6 +304,10 @@ pub fn select_scenario(
         if let Some(host) = host {
             bail!("{directory} has no machine {host:?}; create the directories with `wildgate init --hosts`");
         }
+        ensure!(
+            !is_present(&data_dir.get_rendezvous_path())?,
+            "{directory} holds a network whose machines join it; resume it with --machines and --rendezvous"
+        );
         if !data_dir.get_settings_path().exists() {
             ensure!(
                 NetworkDescriptor::read_from(data_dir.get_path()).is_err()

@@ -93,6 +93,16 @@ impl DataDir {
         self.0.join("settings.pending.json")
     }
 
+    /// The network that machines join, in the directory of the command with `--machines`.
+    pub fn get_rendezvous_path(&self) -> PathBuf {
+        self.0.join("rendezvous.json")
+    }
+
+    /// The nodes' files of such a network from `--from`, by host.
+    pub fn get_restored_machine_dir(&self) -> PathBuf {
+        self.0.join("restored-machines")
+    }
+
     /// The two copies of a machine's part in the replication of the fault plan.
     pub fn get_plan_paths(&self) -> [PathBuf; 2] {
         ["plan-0.bin", "plan-1.bin"].map(|name| self.0.join(name))
@@ -151,7 +161,7 @@ impl DataDir {
             .write_all(b"*\n")
     }
 
-    fn get_gitignore_path(&self) -> PathBuf {
+    pub fn get_gitignore_path(&self) -> PathBuf {
         self.0.join(".gitignore")
     }
 
@@ -182,6 +192,8 @@ impl DataDir {
             self.get_genesis_path(),
             self.get_settings_path(),
             self.get_history_path(),
+            self.get_rendezvous_path(),
+            self.get_restored_machine_dir(),
             self.get_previous_descriptor_path(),
             self.get_pending_settings_path(),
             self.get_gitignore_path(),

@@ -14,7 +14,7 @@ mod stored_logs;
 
 pub use chain::FullBlock;
 pub use file_chain::write_snapshot;
-pub use restore::{init_from_snapshot, restore_network};
+pub use restore::{init_from_snapshot, restore_machines, restore_network};
 pub use stored_logs::{check_copy, check_resume, find_missing_confirmation};
 
 /// Runs `operation` on threads that end with it. Those of the global pool would stay in a supervisor.

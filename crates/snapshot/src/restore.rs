@@ -3,9 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use wildgate_control::settings::Settings;
 use wildgate_control::snapshot::{
     ChainLocation, RestoreSource, RestoreSummary, SnapshotFile, create_restored_network,
 };
+use wildgate_control::spread_network::SpreadNetwork;
 use wildgate_control::{DataDir, InitOptions, InitSummary, Role, Scenario, init_restored_network};
 use wildgate_types::{Committee, Peer};
 
@@ -44,15 +46,27 @@ pub fn restore_network(source: &Path, target: &DataDir, scenario: &Scenario) -> 
     })
 }
 
-/// As `init_network`, with the chain and the keys of the snapshot file `source`.
-pub fn init_from_snapshot(source: &Path, path: &Path, options: &InitOptions) -> Result<InitSummary> {
-    let SnapshotFile { manifest, chain } = SnapshotFile::open_file(source)?;
+/// Writes the nodes' files from the snapshot `file`, which is at `source`, to `path/HOST`.
+pub fn restore_machines(
+    file: SnapshotFile,
+    source: &Path,
+    path: &Path,
+    settings: Settings,
+) -> Result<SpreadNetwork> {
+    let SnapshotFile { manifest, chain } = file;
     let committee = Committee::new(manifest.genesis.clone())?;
-    init_restored_network(path, options, &manifest, source, |get_node_dir| {
+    SpreadNetwork::restore_network(path, settings, &manifest, |get_node_dir| {
         let nodes = list_log_dirs(&manifest.scenario, get_node_dir);
         read_file_chain(&committee, chain)
             .and_then(|chain| write_logs(&committee, chain, &nodes, VotingStates::Omitted))
             .with_context(|| format!("cannot restore {}", source.display()))?;
         Ok(())
     })
+}
+
+/// As `init_network`, with the chain and the keys of the snapshot file `source`.
+pub fn init_from_snapshot(source: &Path, path: &Path, options: &InitOptions) -> Result<InitSummary> {
+    let file = SnapshotFile::open_file(source)?;
+    let scenario = file.manifest.select_scenario(&options.network, source)?;
+    init_restored_network(path, options, scenario, |settings| restore_machines(file, source, path, settings))
 }

@@ -1,38 +1,34 @@
 //! The life of the supervisor process: preparation, start-up, and the causes that stop it.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::io::Write;
 use std::net::TcpListener;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
-use tokio::io::{AsyncBufReadExt, BufReader, Lines};
-use tokio::net::unix::pipe;
 use tokio::sync::{Notify, watch};
 use wildgate_control::addresses::NetworkAddresses;
 use wildgate_control::control_client::create_instance_client;
 use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::hard_links::separate_hard_links;
 use wildgate_control::history::MachineHistory;
-use wildgate_control::launcher::{
-    LaunchRequest, LaunchResponse, LaunchResult, LauncherMessage, NetworkSnapshot,
+use wildgate_control::launcher::{LaunchRequest, LaunchResponse, NetworkSnapshot};
+use wildgate_control::launcher_pipe::{
+    LAUNCHER_CLOSE_TIMEOUT, LauncherPipe, send_launch_result, send_to_launcher,
 };
 use wildgate_control::lock::{acquire_lock, set_expired_lease};
 use wildgate_control::plan::{FaultPlan, READY_TIMEOUT};
 use wildgate_control::settings::Settings;
-use wildgate_control::signals::{SIGNAL_GRACE_PERIOD, StopSignals};
+use wildgate_control::signals::StopSignals;
 use wildgate_control::snapshot::{RestoreSummary, remove_interrupted_restore};
 use wildgate_control::temporary_dir::TemporaryDataDir;
 use wildgate_node::data_dir::{
     DataDir, KeyFile, ignore_not_found, is_present, open_log, remove_directory, remove_empty_directory,
     remove_file, write_json_durably,
 };
-use wildgate_node::node_process::encode_line;
 use wildgate_node::ownership::switch_to_network_owner;
 use wildgate_node::process_limits::{check_descriptor_limit, pin_to_cores};
 use wildgate_node::role::Role;
-use wildgate_node::working_directory::expand_working_directory;
 use wildgate_snapshot::restore_network;
 use wildgate_types::Peer;
 
@@ -43,46 +39,7 @@ use crate::sockets::{Listeners, bind_listeners, create_control_request, create_n
 use crate::trace::{MachineTrace, TraceCollector};
 use crate::{LifecyclePhase, NetworkClock, State, Supervisor, control};
 
-/// Covers the time in which `wildgate run` ends its command, which must not see `wildgate down` return.
-const LAUNCHER_CLOSE_TIMEOUT: std::time::Duration = SIGNAL_GRACE_PERIOD.saturating_mul(2);
 const MAX_LISTED_PENDING_COUNT: usize = 5;
-
-/// The supervisor's end of the pipe from its launcher.
-struct Launcher {
-    lines: Lines<BufReader<pipe::Receiver>>,
-    expects_snapshot: bool,
-}
-
-impl Launcher {
-    /// Returns `false` at the end of the input, and never returns after `Detach`.
-    async fn handle_message(&mut self) -> bool {
-        let Ok(Some(line)) = self.lines.next_line().await else { return false };
-        match serde_json::from_str(&line) {
-            Ok(LauncherMessage::Detach) => std::future::pending().await,
-            Ok(LauncherMessage::ExpectSnapshot) => self.expects_snapshot = true,
-            Err(error) => {
-                tracing::error!(%error, "invalid message from the launcher");
-                return false;
-            }
-        }
-        true
-    }
-
-    async fn wait_for_close(&mut self) {
-        while self.handle_message().await {}
-        self.expects_snapshot = false;
-    }
-}
-
-fn send_launch_result(result: Result<LaunchResponse, &anyhow::Error>) {
-    let result: LaunchResult = result.map_err(|error| expand_working_directory(&format!("{error:#}")));
-    send_to_launcher(&result);
-}
-
-fn send_to_launcher(message: &impl serde::Serialize) {
-    // A launcher that has exited needs no message.
-    let _ = std::io::stdout().write_all(&encode_line(message));
-}
 
 /// The body of the supervisor process. Requires a current-thread runtime on the main thread.
 #[inline(never)]
@@ -92,11 +49,7 @@ pub fn run_supervisor() -> std::pin::Pin<Box<dyn Future<Output = Result<()>>>> {
 
 async fn serve_as_supervisor() -> Result<()> {
     let mut signals = StopSignals::new()?;
-    let input = pipe::Receiver::from_owned_fd(rustix::io::dup(std::io::stdin()).context("dup failed")?)
-        .context("standard input is not a launcher's pipe")?;
-    let mut launcher = Launcher { lines: BufReader::new(input).lines(), expects_snapshot: false };
-    let request: LaunchRequest =
-        serde_json::from_str(&launcher.lines.next_line().await?.context("no launch request")?)?;
+    let (mut launcher, request) = LauncherPipe::receive_request().await?;
     let temporary_dir = request
         .is_temporary
         .then(|| TemporaryDataDir::open_directory(request.data_dir.get_path()))

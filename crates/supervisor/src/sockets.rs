@@ -69,7 +69,8 @@ pub(crate) fn create_control_request(
     settings: &Settings,
     previous: Option<&NetworkDescriptor>,
 ) -> PortRequest {
-    let port = settings.placement.base_port.or(settings.access.control_port).unwrap_or(0);
+    let port =
+        settings.placement.get_base_port(settings.machine).or(settings.access.control_port).unwrap_or(0);
     PortRequest {
         address: SocketAddr::new(settings.get_listen_address(), port),
         previous_port: previous.and_then(|previous| parse_port(&previous.control_url)),
@@ -89,8 +90,10 @@ pub(crate) fn create_node_requests(
             settings.placement.get_bind_address(settings.machine),
         ),
     };
-    let (ports, previous) =
-        (settings.get_ports(identity), previous.and_then(|previous| previous.get_node(identity)));
+    let (ports, previous) = (
+        settings.get_ports(identity, settings.machine),
+        previous.and_then(|previous| previous.get_node(identity)),
+    );
     [
         PortRequest {
             address: SocketAddr::new(peer_address, ports.peer),

@@ -96,7 +96,7 @@ impl CryptoResolver for Resolver {
     }
 }
 
-pub(crate) fn create_builder<'a>(protocol: &str) -> Result<Builder<'a>, Error> {
+pub fn create_builder<'a>(protocol: &str) -> Result<Builder<'a>, Error> {
     Ok(Builder::with_resolver(protocol.parse()?, Box::new(Resolver)))
 }
 

@@ -4,10 +4,11 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use wildgate_bench::{CoreList, LoadOptions};
+use wildgate_control::rendezvous::MachineOptions;
 use wildgate_control::{LaunchOptions, NetworkOptions};
 
 use crate::arguments::DataDirArguments;
-use crate::output::OutputArguments;
+use crate::output::{OutputArguments, print_diagnostic};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -21,6 +22,8 @@ pub struct Arguments {
     #[command(flatten)]
     network: NetworkOptions,
     #[command(flatten)]
+    machines: MachineOptions,
+    #[command(flatten)]
     load: LoadOptions,
 }
 
@@ -29,6 +32,8 @@ pub fn run_bench(arguments: Arguments) -> Result<ExitCode> {
         network: arguments.network,
         data_dir: arguments.data_dir.data_dir,
         cores: arguments.cores.unwrap_or_default().0,
+        machines: arguments.machines,
+        print_notice: Some(print_diagnostic),
         ..LaunchOptions::default()
     };
     let report = wildgate_bench::run_bench(launch, &arguments.load)?;

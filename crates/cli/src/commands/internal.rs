@@ -46,6 +46,13 @@ pub async fn run_supervisor(arguments: LogArguments) -> Result<ExitCode> {
     result.map(|()| ExitCode::SUCCESS)
 }
 
+pub async fn run_rendezvous(arguments: LogArguments) -> Result<ExitCode> {
+    initialize_logging(&arguments);
+    let result = wildgate_rendezvous::run_rendezvous().await;
+    wildgate_control::lock::release_lease();
+    result.map(|()| ExitCode::SUCCESS)
+}
+
 pub async fn run_node(arguments: NodeArguments) -> Result<ExitCode> {
     initialize_logging(&arguments.log);
     let run_role = async |context: wildgate_node::NodeContext| match context.config.identity {

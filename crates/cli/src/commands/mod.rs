@@ -13,6 +13,7 @@ mod findings;
 mod heal;
 mod init;
 mod internal;
+mod join;
 mod run;
 mod scenario;
 mod simulate;
@@ -74,6 +75,8 @@ pub enum Command {
     /// Check the proof of a record, and of its draw's outcome, offline
     Verify(verify::Arguments),
 
+    /// Run this machine's share of the network of a command with --machines
+    Join(join::Arguments),
     /// Write one directory per machine, for a network on several machines
     Init(init::Arguments),
     /// Start the gateway of a lost machine on this one, under the same identity
@@ -87,6 +90,8 @@ pub enum Command {
 
     #[command(name = wildgate_control::SUPERVISOR_COMMAND, hide = true)]
     Supervise(internal::LogArguments),
+    #[command(name = wildgate_control::rendezvous::RENDEZVOUS_COMMAND, hide = true)]
+    Rendezvous(internal::LogArguments),
     #[command(name = wildgate_node::NODE_COMMAND, hide = true)]
     Node(internal::NodeArguments),
     #[command(name = command_reaper::REAPER_COMMAND, hide = true)]
@@ -136,6 +141,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Snapshot(arguments) => Ok(snapshot::run_snapshot(&arguments)),
         Command::Verify(arguments) => Ok(verify::run_verify(&arguments)),
 
+        Command::Join(arguments) => block_on(join::run_join(arguments)),
         Command::Init(arguments) => init::run_init(arguments),
         Command::AdoptGateway(arguments) => block_on(adopt_gateway::run_adopt_gateway(arguments)),
         Command::Scenario(arguments) => scenario::print_scenario(&arguments),
@@ -145,6 +151,10 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Supervise(arguments) => {
             internal::close_inherited_descriptors()?;
             block_on(internal::run_supervisor(arguments))
+        }
+        Command::Rendezvous(arguments) => {
+            internal::close_inherited_descriptors()?;
+            block_on(internal::run_rendezvous(arguments))
         }
         Command::Node(arguments) => block_on(internal::run_node(arguments)),
         Command::Reap(arguments) => block_on(command_reaper::run_reaper(arguments)),

@@ -16,7 +16,7 @@ pub struct Arguments {
     #[arg(short, long)]
     pub detach: bool,
     /// Start this machine's share of a network from `wildgate init`, without waiting for the others
-    #[arg(long, conflicts_with = "from_dir")]
+    #[arg(long, conflicts_with_all = ["from_dir", "machine_count"])]
     host: Option<String>,
     /// Stop the network when standard input ends, such as when the calling program dies
     #[arg(long, conflicts_with = "detach")]
@@ -50,11 +50,13 @@ pub async fn run_up(arguments: Arguments) -> Result<ExitCode> {
     };
     network.get_restore_summary().inspect(|summary| print_diagnostic(summary));
     let descriptor = network.get_descriptor().clone();
+    let has_rendezvous = launch.machines.machine_count.is_some();
     if detach {
         network.detach_supervisor().await?;
-        return output.print_result(&descriptor, describe_network(&descriptor, "`wildgate down`"));
+        return output
+            .print_result(&descriptor, describe_network(&descriptor, has_rendezvous, "`wildgate down`"));
     }
-    output.print_result(&descriptor, describe_network(&descriptor, "Ctrl-C"))?;
+    output.print_result(&descriptor, describe_network(&descriptor, has_rendezvous, "Ctrl-C"))?;
     tokio::select! {
         result = network.wait_for_exit() => result?,
         () = wait_for_stop => network.stop().await?,
@@ -62,11 +64,12 @@ pub async fn run_up(arguments: Arguments) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn describe_network(descriptor: &NetworkDescriptor, stop_method: &str) -> String {
+fn describe_network(descriptor: &NetworkDescriptor, has_rendezvous: bool, stop_method: &str) -> String {
     let NetworkDescriptor { seed, gateway_url, dashboard_url, validators, machines, .. } = descriptor;
     let hostile_count = validators.iter().filter(|validator| !validator.behaviors.is_empty()).count();
     let headline = match machines.len() {
         1 => "The network is ready".into(),
+        count if has_rendezvous => format!("The network is ready on {count} machines"),
         count => format!("One of {count} machines has started (`wildgate status --wait 1m` waits for all)"),
     };
     format!(

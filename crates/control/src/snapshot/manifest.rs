@@ -17,6 +17,7 @@ use crate::descriptor::NetworkDescriptor;
 use crate::history::MachineHistory;
 use crate::network_options::NetworkOptions;
 use crate::plan::{FaultPlan, PersistentFaultState};
+use crate::rendezvous::RendezvousFile;
 use crate::role::Role;
 use crate::scenario::Scenario;
 use crate::settings::Settings;
@@ -97,21 +98,28 @@ fn find_key(
     let key = settings.derive_key(settings.scenario.get_seed(), owner);
     ensure!(
         genesis.get_transport_key(owner) == Some(key.keys.derive_transport_key()),
-        "{} does not exist; for a network on several machines, set --data-dir to the directory that `wildgate init` wrote",
+        "{} does not exist; for a network on several machines, set --data-dir to the directory that `wildgate init` wrote, or that of the command with --machines",
         machine_dirs[0].get_key_path(owner).display()
     );
     Ok(key)
+}
+
+fn read_settings_and_keys(machine_dirs: &[DataDir], genesis: &Genesis) -> Result<(Settings, Vec<KeyFile>)> {
+    let path = find_existing(machine_dirs.iter().map(DataDir::get_settings_path))?;
+    let settings: Settings = read_versioned_json(&path.unwrap_or(machine_dirs[0].get_settings_path()))?;
+    let keys = settings.list_key_owners().map(|owner| find_key(machine_dirs, &settings, genesis, owner));
+    let keys = keys.collect::<Result<_>>()?;
+    Ok((settings, keys))
 }
 
 impl SnapshotManifest {
     /// On several machines, the result has only the `past_behaviors` and the `node_files` of `data_dir` itself.
     pub fn read_directory(data_dir: &DataDir) -> Result<Self> {
         let (genesis, machine_dirs) = (data_dir.read_genesis()?, list_machine_dirs(data_dir)?);
-        let settings_path = find_existing(machine_dirs.iter().map(DataDir::get_settings_path))?;
-        let settings: Settings = read_versioned_json(&settings_path.unwrap_or(data_dir.get_settings_path()))?;
-        let keys =
-            settings.list_key_owners().map(|owner| find_key(&machine_dirs, &settings, &genesis, owner));
-        let keys = keys.collect::<Result<_>>()?;
+        let (settings, keys) = match RendezvousFile::read_network(data_dir)? {
+            Some(network) => (network.settings, network.keys),
+            None => read_settings_and_keys(&machine_dirs, &genesis)?,
+        };
         let (mut past_behaviors, mut node_files) = (BTreeMap::new(), Vec::new());
         // The directory that `init` writes for clients has neither.
         if is_present(&data_dir.get_history_path())? {
@@ -129,7 +137,7 @@ impl SnapshotManifest {
     }
 
     /// The scenario of a network that is restored from `source` with `options`.
-    pub(crate) fn select_scenario(&self, options: &NetworkOptions, source: &Path) -> Result<Scenario> {
+    pub fn select_scenario(&self, options: &NetworkOptions, source: &Path) -> Result<Scenario> {
         let scenario = options.derive_scenario(&self.scenario, source)?;
         // The stored faults are accepted as in a resume, because an earlier release may have had other limits.
         if scenario.list_faults() != self.scenario.list_faults() {

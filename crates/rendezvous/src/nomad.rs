@@ -1,0 +1,222 @@
+//! Runs `wildgate join` on a Nomad cluster: one batch job per network, with one `raw_exec` task per machine.
+
+use std::net::{IpAddr, UdpSocket};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use reqwest::{Method, Url};
+use serde_json::{Value, json};
+use wildgate_control::Role;
+use wildgate_control::launcher::LaunchRequest;
+use wildgate_control::rendezvous::{JOIN_TOKEN_VARIABLE, RendezvousAddress};
+use wildgate_types::ByteArray;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const TASK_NAME: &str = "join";
+const BASE_CPU_MHZ: u32 = 500;
+const CPU_MHZ_PER_VALIDATOR: u32 = 50;
+/// Any task may get a gateway.
+const BASE_MEMORY_MIB: u32 = 1_024;
+const MEMORY_MIB_PER_VALIDATOR: u32 = 32;
+const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
+
+pub(crate) struct NomadJob {
+    http: reqwest::Client,
+    /// `NOMAD_ADDR`
+    url: Url,
+    id: String,
+    join_token: String,
+    /// Whether the cluster may have the job.
+    may_exist: bool,
+}
+
+fn read_variable(name: &str) -> Option<String> {
+    std::env::var(name).ok().map(|value| value.trim().to_owned()).filter(|value| !value.is_empty())
+}
+
+impl NomadJob {
+    pub fn new(join_token: String) -> Result<Self> {
+        let address = read_variable("NOMAD_ADDR")
+            .context("--launcher nomad needs NOMAD_ADDR, such as http://nomad:4646")?;
+        let url = Url::parse(&address).ok().filter(|url| url.scheme() == "http");
+        let url = url.with_context(|| format!("NOMAD_ADDR is {address:?}; expected http://HOST:PORT"))?;
+        let http = wildgate_node::build_http_client().timeout(REQUEST_TIMEOUT).build()?;
+        Ok(Self {
+            http,
+            url,
+            id: format!("wildgate-{}", ByteArray::<8>(rand::random())),
+            join_token,
+            may_exist: false,
+        })
+    }
+
+    pub fn get_id(&self) -> &str {
+        &self.id
+    }
+
+    /// This machine's address on the route to the cluster. No packet is sent.
+    pub async fn find_local_address(&self) -> Result<IpAddr> {
+        let host = self.url.host_str().expect("an HTTP URL has a host");
+        let addresses = wildgate_node::resolve_host(host).await?;
+        let find_address = |address: &IpAddr| {
+            let socket = UdpSocket::bind(if address.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" }).ok()?;
+            socket.connect((*address, self.url.port_or_known_default()?)).ok()?;
+            Some(socket.local_addr().ok()?.ip())
+        };
+        addresses
+            .iter()
+            .find_map(find_address)
+            .with_context(|| format!("NOMAD_ADDR has the unreachable host {host}"))
+    }
+
+    async fn call_api(&self, method: Method, path: &str, body: Option<Value>) -> Result<Value> {
+        let mut request = self.http.request(method, self.url.join(path)?);
+        for (parameter, name) in [("namespace", "NOMAD_NAMESPACE"), ("region", "NOMAD_REGION")] {
+            request = request.query(&read_variable(name).map(|value| [(parameter, value)]));
+        }
+        if let Some(token) = read_variable("NOMAD_TOKEN") {
+            request = request.header("X-Nomad-Token", token);
+        }
+        if let Some(body) = body {
+            request = request.json(&body);
+        }
+        let response = request.send().await?;
+        let status = response.status();
+        ensure!(
+            status.is_success(),
+            RefusedRequest(format!("status {status}: {}", response.text().await?.trim()))
+        );
+        Ok(response.json().await?)
+    }
+
+    fn create_task(
+        &self,
+        request: &LaunchRequest,
+        address: &RendezvousAddress,
+        join_timeout: Duration,
+    ) -> Result<Value> {
+        let options = &request.machines;
+        let validator_count = u32::from(request.scenario.get_node_count(Role::Validator));
+        let validator_count = validator_count.div_ceil(options.split_machine_count().0.try_into()?);
+        let arguments = [
+            "join",
+            &format!("--rendezvous={address}"),
+            "--host=${attr.unique.network.ip-address}",
+            "--data-dir=${NOMAD_TASK_DIR}/data",
+            &format!("--join-timeout={}ms", join_timeout.as_millis()),
+        ];
+        Ok(json!({
+            "Name": TASK_NAME,
+            "Driver": "raw_exec",
+            "Config": {"command": options.task_binary.clone().map_or_else(std::env::current_exe, Ok)?, "args": arguments},
+            "Env": {JOIN_TOKEN_VARIABLE: self.join_token},
+            "Resources": {
+                "CPU": options.task_cpu_mhz.unwrap_or(BASE_CPU_MHZ + CPU_MHZ_PER_VALIDATOR * validator_count),
+                "MemoryMB": options.task_memory_mib.unwrap_or(BASE_MEMORY_MIB + MEMORY_MIB_PER_VALIDATOR * validator_count),
+            },
+        }))
+    }
+
+    pub async fn submit_job(
+        &mut self,
+        request: &LaunchRequest,
+        address: &RendezvousAddress,
+        join_timeout: Duration,
+    ) -> Result<()> {
+        let group = json!({
+            "Name": "machines",
+            "Count": request.machines.machine_count,
+            "Tasks": [self.create_task(request, address, join_timeout)?],
+            // `join` exits with 0 when the network ends, so only a failed task restarts, with its directory.
+            "RestartPolicy": {"Attempts": 3, "Interval": 3_600 * NANOSECONDS_PER_SECOND, "Delay": NANOSECONDS_PER_SECOND, "Mode": "fail"},
+            // A machine cannot move to another address, so a task waits for the return of its client.
+            "ReschedulePolicy": {"Attempts": 0, "Unlimited": false},
+            "Disconnect": {"LostAfter": 3_600 * NANOSECONDS_PER_SECOND, "Replace": false},
+        });
+        let job = json!({
+            "ID": self.id,
+            "Type": "batch",
+            "Datacenters": ["*"],
+            "Constraints": [{"Operand": "distinct_hosts", "RTarget": "true"}],
+            "TaskGroups": [group],
+        });
+        self.may_exist = true;
+        let result = self.call_api(Method::POST, "/v1/jobs", Some(json!({"Job": job}))).await;
+        let is_undelivered = |error: &anyhow::Error| {
+            error.is::<RefusedRequest>() || error.downcast_ref().is_some_and(reqwest::Error::is_connect)
+        };
+        self.may_exist = !result.as_ref().is_err_and(is_undelivered);
+        result.map(drop).with_context(|| format!("cannot submit a job to Nomad at {}", self.url))
+    }
+
+    /// Empty if the cluster does not answer.
+    async fn list_objects(&self, kind: &str) -> Vec<Value> {
+        match self.call_api(Method::GET, &format!("/v1/job/{}/{kind}", self.id), None).await {
+            Ok(Value::Array(objects)) => objects,
+            _ => Vec::new(),
+        }
+    }
+
+    /// Returns once a task has failed for good.
+    pub async fn wait_for_failure(&self) -> anyhow::Error {
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            let allocations = self.list_objects("allocations").await;
+            let Some(allocation) =
+                allocations.iter().find(|allocation| allocation["ClientStatus"] == "failed")
+            else {
+                continue;
+            };
+            let events = allocation["TaskStates"][TASK_NAME]["Events"].as_array().into_iter().flatten();
+            let mut failures = events.filter(|event| {
+                ["Driver Failure", "Setup Failure", "Terminated"].iter().any(|name| event["Type"] == *name)
+            });
+            let cause = failures
+                .next_back()
+                .and_then(|event| event["DisplayMessage"].as_str())
+                .unwrap_or("no cause is known");
+            return anyhow!("the Nomad task on client {} has failed: {cause}", allocation["NodeName"]);
+        }
+    }
+
+    /// Why the scheduler has not placed all tasks; `None` if it has.
+    pub async fn describe_placement_failure(&self) -> Option<String> {
+        let evaluations = self.list_objects("evaluations").await;
+        evaluations.iter().find(|evaluation| evaluation["Status"] == "blocked")?;
+        let failures = evaluations.iter().filter_map(|evaluation| {
+            Some((
+                evaluation["ModifyIndex"].as_u64()?,
+                evaluation["FailedTGAllocs"].as_object()?.values().next()?,
+            ))
+        });
+        let (_, metrics) = failures.max_by_key(|(index, _)| *index)?;
+        let causes = [("ConstraintFiltered", "excluded by"), ("DimensionExhausted", "short of")]
+            .into_iter()
+            .flat_map(|(field, verb)| {
+                metrics[field]
+                    .as_object()
+                    .into_iter()
+                    .flatten()
+                    .map(move |(name, count)| format!(", {count} {verb} {name}"))
+            });
+        Some(format!(
+            "Nomad cannot place every task: of its clients, {} are ready{}",
+            metrics["NodesInPool"],
+            String::from_iter(causes)
+        ))
+    }
+
+    pub async fn remove_job(&self) -> Result<()> {
+        if self.may_exist {
+            let result =
+                self.call_api(Method::DELETE, &format!("/v1/job/{}?purge=true", self.id), None).await;
+            result.with_context(|| format!("cannot remove the Nomad job {}", self.id))?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct RefusedRequest(String);

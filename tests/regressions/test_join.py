@@ -1,0 +1,250 @@
+"""Machines join a network with one command, and end with it."""
+
+import json
+import shutil
+import signal
+import socket
+import threading
+from types import SimpleNamespace
+
+import pytest
+
+from harness.app_run import AppRun
+from harness.conditions import require_setup, wait_until
+from harness.fleet import TOKEN_VARIABLE, Fleet, format_loopback_host, wait_for_exits
+from harness.namespaces import BRIDGE_ADDRESSES
+from harness.network import Network
+from harness.processes import BINARY, is_running, run_process, send_signal
+from harness.records import BET
+
+
+@pytest.fixture
+def fleet(stack, tmp_path):
+    return Fleet(stack, tmp_path)
+
+
+def start_run(fleet, *options, machine_count=4):
+    """Returns the command, its network and the machines' commands."""
+    machines = fleet.join_machines(machine_count)
+    run = fleet.start_launch("run", machine_count, "--validators", 8, *options)
+    return run, run.read_network(), machines
+
+
+def list_files(directory):
+    return sorted(path.name for path in directory.iterdir() if path.name != ".gitignore")
+
+
+def assert_failure(command, *texts):
+    assert command.wait_for_exit() == 1
+    assert all(text in command.read_errors().splitlines()[-1] for text in texts), command.read_errors()
+
+
+def summarize_report(report):
+    checks = [(check["name"], check["verdict"]) for check in report["checks"]]
+    return report["verdict"], checks, [finding["name"] for finding in report["findings"]], sorted(report)
+
+
+def test_run_has_the_report_of_one_machine(stack, tmp_path, fleet):
+    scenario = 'seed = 5\nhostile = 1\n[[faults]]\ntype = "lose_response"\nmode = "504"\ncount = 1\n'
+
+    def run_app(network):
+        require_setup(network.write_records(key="first").status == 504, "the fault did not select the write")
+        network.save_records([BET], "second")
+
+    local_run = AppRun(stack, tmp_path, scenario, ["--fail-on-findings", "--report-dir", tmp_path / "local"])
+    run_app(local_run)
+    expected = local_run.finish_run()
+    require_setup(expected["findings"], "the app has no finding on one machine")
+
+    early_machines = fleet.join_machines(2)
+    options = ["--scenario", tmp_path / "scenario.toml", "--fail-on-findings", "--report-dir", tmp_path / "spread"]
+    run = fleet.start_launch("run", 4, *options)
+    early_machines[1].wait_for_message("joined as")
+    machines = [*early_machines, fleet.join_machine(3), fleet.join_machine(2)]
+    network = run.read_network()
+    run_app(network)
+    pids = [pid for command in [run, *machines] for pid in command.list_pids()]
+    assert summarize_report(run.finish_run()) == summarize_report(expected)
+    assert run.process.returncode == local_run.process.returncode == 4
+    assert list_files(tmp_path / "spread") == list_files(tmp_path / "local")
+    assert [machine.wait_for_exit() for machine in machines] == [0] * 4
+    assert not any(map(is_running, pids))
+    assert not network.directory.exists()
+    assert [list_files(fleet.get_machine_directory(index)) for index in range(4)] == [[]] * 4
+
+
+def test_bench_on_machines_with_one_for_the_gateway(fleet):
+    fleet.join_machines(5)
+    bench = fleet.start_launch(
+        "bench", 5, "--gateway-machines", 1, "--validators", 4, "--rate", 200, "--duration", "1s"
+    )
+    report = json.loads(bench.process.stdout.readline() or pytest.fail(bench.read_errors()))
+    assert (bench.wait_for_exit(), report["machine_count"], report["violations"]) == (0, 5, [])
+
+
+@pytest.mark.parametrize("kills_rendezvous", [False, True])
+def test_nothing_outlives_a_killed_run(fleet, kills_rendezvous):
+    run, _, machines = start_run(fleet)
+    pids = [pid for command in [run, *machines] for pid in command.list_pids()]
+    if kills_rendezvous:
+        run.kill_processes()
+    else:
+        run.process.kill()
+    assert wait_for_exits(pids, 20)
+    assert [machine.wait_for_exit() for machine in machines] == [0] * 4
+    assert [list_files(fleet.get_machine_directory(index)) for index in range(4)] == [[]] * 4
+
+
+def test_restarted_machine_rejoins_and_empty_one_is_a_replacement(fleet):
+    run, network, machines = start_run(fleet)
+    network.save_values([0])
+    for index, is_empty in [(0, False), (1, True), (0, True)]:
+        directory = fleet.get_machine_directory(index)
+        incarnation = json.loads((directory / "history.json").read_text())["incarnation"]
+        machines[index].kill_processes()
+        if is_empty:
+            shutil.rmtree(directory)
+        machines[index] = fleet.join_machine(index)
+        machines[index].wait_for_message("has started")
+        assert network.retry_write().status == 200
+        network.assert_command("status", "--wait", "60s")
+        history = json.loads((directory / "history.json").read_text())
+        assert (history["is_replacement"], history["incarnation"] != incarnation) == (is_empty, is_empty)
+    assert network.read_values() == [0, *[BET["data"]] * 3]
+    # The gateway's machine has lost its part of the trace, and nothing else.
+    checks = run.finish_run()["checks"]
+    assert [(check["name"], check["verdict"]) for check in checks if check["verdict"] != "passed"] == [
+        ("requests", "inconclusive")
+    ]
+
+
+def test_detached_network_stops_resumes_and_is_restored_from_a_snapshot(stack, tmp_path, fleet):
+    directory, snapshot_path = tmp_path / "network", tmp_path / "saved.snapshot"
+    stack.callback(Network(directory).stop_nodes)
+    for launch_index in range(2):
+        machines = fleet.join_machines(4)
+        launch = fleet.start_launch("up", 4, "--detach", "--validators", 4, "--data-dir", directory)
+        network = launch.read_network()
+        assert launch.wait_for_exit() == 0
+        network.save_values([launch_index])
+        network.assert_command("snapshot", snapshot_path)
+        # The first from the directory of the command, the second from that of a machine.
+        [network, Network(fleet.get_machine_directory(2))][launch_index].assert_command("down")
+        assert [machine.wait_for_exit() for machine in machines] == [0] * 4
+        assert wait_for_exits([network.descriptor["supervisor_pid"]])
+
+    assert_failure(fleet.start_launch("up", 3, "--data-dir", directory), "--machines is 3", "has 4")
+    assert "resume it with --machines" in network.launch_nodes().stderr
+    run = fleet.start_launch("run", 3, "--from", snapshot_path)
+    assert_failure(fleet.join_machine(0), "holds the data of another network")
+    assert (fleet.get_machine_directory(0) / "validators/0").exists()
+    for index in range(3):
+        fleet.join_machine(index, directory_index=10 + index)
+    restored = run.read_network()
+    restored.save_values([2])
+    assert restored.read_values() == [0, 1, 2]
+    assert run.finish_run()["verdict"] == "passed"
+
+
+def test_wrong_token_and_missing_machine_are_named(tmp_path, fleet):
+    launch = fleet.start_launch("up", 3, "--validators", 4, "--join-timeout", "5s", "--data-dir", tmp_path / "network")
+    machine = fleet.join_machine(0)
+    assert_failure(fleet.join_machine(1, environment={TOKEN_VARIABLE: "other"}), f"{TOKEN_VARIABLE} differs")
+    assert_failure(fleet.join_machine(2, environment={TOKEN_VARIABLE: ""}), f"set {TOKEN_VARIABLE}")
+    assert_failure(launch, f"only 1 of 3 machines ({format_loopback_host(0)})", f"{TOKEN_VARIABLE} differs")
+    assert_failure(machine, "only 1 of 3 machines")
+    assert list_files(tmp_path / "network") == []
+    assert_failure(fleet.start_launch("run", 5, "--validators", 4), "5 machines for 4 validators")
+    assert run_process(BINARY, "up", "--machines", 2, cwd=tmp_path).returncode == 2
+
+
+def test_surplus_machines_are_refused_and_disturb_nothing(tmp_path, fleet):
+    run, network, machines = start_run(fleet, machine_count=2)
+    duplicate = fleet.join_machine(1, directory_index=5)
+    assert_failure(fleet.join_machine(2), "has its 2 machines")
+    assert_failure(fleet.join_machine(3, directory_index=0), "in use by another `wildgate join`")
+    (fleet.get_machine_directory(4) / "validators").mkdir(parents=True)
+    assert_failure(fleet.join_machine(4), "a new network would replace it")
+    assert_failure(duplicate, f"another machine has joined with --host {format_loopback_host(1)}")
+    assert [machine.process.poll() for machine in machines] == [None] * 2
+    network.save_values([0])
+    assert run.finish_run()["verdict"] == "passed"
+
+
+def test_networks_share_the_same_machines(stack, tmp_path):
+    fleets = [Fleet(stack, tmp_path, index) for index in range(5)]
+    runs = [fleet.start_launch("run", 2, "--validators", 4) for fleet in fleets]
+    for fleet in fleets:
+        fleet.join_machines(2)
+    networks = [run.read_network() for run in runs]
+    for index, network in enumerate(networks):
+        network.save_values([index])
+    assert [network.read_values() for network in networks] == [[index] for index in range(5)]
+    assert [run.finish_run()["verdict"] for run in runs] == ["passed"] * 5
+
+
+def test_secrets_travel_encrypted_and_only_to_their_machine(stack, fleet):
+    """The machines connect through a proxy of this test, which records both directions."""
+    run, recordings = fleet.start_launch("run", 3, "--validators", 4), []
+    run.wait_for_message("waiting for 3 machines")
+    host, port = fleet.rendezvous.split(":")
+    proxy = stack.enter_context(socket.create_server((host, 0)))
+    fleet.rendezvous = f"{host}:{proxy.getsockname()[1]}"
+
+    def copy_bytes(source, target, recording):
+        while data := source.recv(1 << 16):
+            recording += data
+            target.sendall(data)
+        target.shutdown(socket.SHUT_WR)
+
+    fleet.join_machines(3)
+    for _ in range(3):
+        sockets = [stack.enter_context(end) for end in (proxy.accept()[0], socket.create_connection((host, port)))]
+        for ends in sockets, sockets[::-1]:
+            recordings.append(bytearray())
+            threading.Thread(target=copy_bytes, args=(*ends, recordings[-1]), daemon=True).start()
+    network = run.read_network()
+    traffic = b"".join(recordings)
+    require_setup(len(traffic) > 3000, f"only {len(traffic)} bytes were recorded")
+    secrets = [network.descriptor["control_token"]]
+    for index in range(3):
+        paths = list((fleet.get_machine_directory(index) / "keys").glob("validator-*"))
+        assert {path.stem for path in paths} == {f"validator-{number}" for number in range(index, 4, 3)}
+        secrets += [key for path in paths for key in json.loads(path.read_text())["keys"].values()]
+    assert not [secret for secret in secrets if secret.encode() in traffic or bytes.fromhex(secret) in traffic]
+    network.save_values([0])
+    run.finish_run()
+
+
+def test_failed_supervisor_ends_its_join(fleet):
+    run, network, machines = start_run(fleet)
+    pids = machines[3].list_pids()
+    send_signal(
+        [json.loads((fleet.get_machine_directory(3) / "network.json").read_text())["supervisor_pid"]], signal.SIGKILL
+    )
+    assert_failure(machines[3], "the supervisor exited")
+    assert not any(map(is_running, pids))
+    fleet.join_machine(3).wait_for_message("has started")
+    network.save_values([0])
+    assert run.finish_run()["verdict"] == "passed"
+
+
+@pytest.mark.needs("root", "nft")
+def test_machine_survives_a_partition_from_the_rendezvous_until_its_timeout(stack, tmp_path):
+    fleet = Fleet.create_with_namespaces(stack, tmp_path, 4)
+    machines = [*fleet.join_machines(3), fleet.join_machine(3, "--orphan-timeout", "2s")]
+    run = fleet.start_launch("run", 4, "--validators", 4)
+    network = run.read_network()
+    pids = [machine.list_pids() for machine in machines]
+    runner = SimpleNamespace(address=BRIDGE_ADDRESSES[0])
+    for host in fleet.hosts[2:]:
+        host.drop_packets([runner])
+    assert_failure(machines[3], "has been unreachable for 2s")
+    assert not any(map(is_running, pids[3]))
+    assert (fleet.get_machine_directory(3) / "validators/3").exists()
+    fleet.hosts[2].drop_packets([])
+    assert wait_until(lambda: machines[2].read_errors().count("joined as") == 2, 30)
+    assert machines[2].list_pids() == pids[2]
+    assert network.retry_write().status == 200
+    run.process.kill()
+    assert wait_for_exits(pids[2])
