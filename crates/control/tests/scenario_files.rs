@@ -180,6 +180,19 @@ fn file_or_option_overrides_the_beacon_mode_of_a_preset() {
 }
 
 #[test]
+fn app_suite_varies_with_its_seed_and_prints_the_faults_of_that_seed() {
+    let mut distinct_faults = std::collections::BTreeSet::new();
+    for seed in 0..200 {
+        let options =
+            NetworkOptions { scenario: Some("app-suite".into()), seed: Some(seed), ..Default::default() };
+        let scenario = options.create_scenario().unwrap();
+        assert_eq!(load_bytes(Preset::AppSuite.format_file(Some(seed), None).unwrap()).unwrap(), scenario);
+        distinct_faults.extend(scenario.faults.iter().rev().take(3).map(|fault| format!("{fault:?}")));
+    }
+    assert_eq!(distinct_faults.len(), 28);
+}
+
+#[test]
 fn every_field_survives_parsing() {
     let faults = serde_json::json!([
         {"type": "hostile", "validators": [1], "behaviors": ["censor"], "censored_key": "a", "at": "1s"},
@@ -192,7 +205,7 @@ fn every_field_survives_parsing() {
         {"type": "beacon_delay", "operators": [1], "delay": "2s"},
         {"type": "beacon_drift", "operators": [2], "offset": "-2s", "drift_ms_per_s": 1.5},
         {"type": "beacon_equivocation", "operators": "all", "colluding": true},
-        {"type": "lose_response", "gateways": "all", "mode": "504", "retry_window": "3s", "once_per_kind": true},
+        {"type": "lose_response", "gateways": "all", "mode": "504", "retry_window": "3s", "status": 429, "once_per_kind": true},
         {"type": "refuse_write", "gateways": "all", "status": 503, "kind": "bet", "key": "table/*", "retry_after": "2s", "retry_window": "1s"},
         {"type": "hold_write", "gateways": [1], "delay": "1s", "count": 3, "has_draw": false, "per_key": true},
         {"type": "break_stream", "gateways": "all", "after_events": 0, "probability": 0.5, "wait_for_event": true},
@@ -207,6 +220,7 @@ fn every_field_survives_parsing() {
         {"type": "delay_receipt", "gateways": "all", "delay": "50ms"},
         {"type": "truncate_response", "gateways": "all", "mode": "stream", "after_events": 2},
         {"type": "stall_stream", "gateways": "all", "delay": "1s", "after_events": 1},
+        {"type": "lag_reads", "gateways": [1], "delay": "2s"},
     ]);
     let parsed: Vec<Fault> = serde_json::from_value(faults.clone()).unwrap();
     assert_eq!(serde_json::json!(parsed), faults);

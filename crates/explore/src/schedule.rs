@@ -25,7 +25,7 @@ pub fn create_fault<const N: usize>(parts: [&Value; N]) -> FaultFields {
     let fields = parts.into_iter().filter_map(Value::as_object).flatten();
     let fields = Value::Object(fields.map(|(name, value)| (name.clone(), value.clone())).collect());
     let fault: FaultFields = serde_json::from_value(fields).expect("a test parses every generated fault");
-    FaultFields { optional: fault.fault_type.list_fields().contains(&"optional").then_some(true), ..fault }
+    FaultFields { optional: fault.fault_type.selects_requests().then_some(true), ..fault }
 }
 
 /// How long `fault` delays one request or stream.

@@ -334,6 +334,7 @@ fn build_router(gateway: Arc<Gateway>, read_limits: ReadLimits, access: &HttpAcc
     if let Some(validator) = gateway.trusted_validator.clone() {
         read_router = read_router.route_layer(from_fn_with_state(validator, intercept_read));
     }
+    tokio::spawn(gateway.request_faults.clone().maintain_horizon(gateway.chain_index.clone()));
     read_router = add_read_faults(read_router, gateway.request_faults.clone());
     read_router = trace_app_reads(read_router, gateway.request_faults.get_recorder().clone());
     if let Some(control_token) = &access.control_token {

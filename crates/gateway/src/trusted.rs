@@ -146,11 +146,16 @@ async fn answer_read(
     })
 }
 
+/// The position after the last of `events`.
+pub(crate) fn find_stream_position(events: &[u8]) -> Option<u64> {
+    let last_id = events.rsplit(|byte| *byte == b'\n').find_map(|line| line.strip_prefix(b"id: "))?;
+    Some(str::from_utf8(last_id).ok()?.parse::<u64>().ok()?.saturating_add(1))
+}
+
 /// Sets `position` to the one after the last of `events`, if there is one.
 pub(crate) fn store_stream_position(events: &[u8], position: &AtomicU64) {
-    let last_id = events.rsplit(|byte| *byte == b'\n').find_map(|line| line.strip_prefix(b"id: "));
-    if let Some(id) = last_id.and_then(|id| str::from_utf8(id).ok()?.parse::<u64>().ok()) {
-        position.store(id.saturating_add(1), Ordering::Relaxed);
+    if let Some(next_position) = find_stream_position(events) {
+        position.store(next_position, Ordering::Relaxed);
     }
 }
 

@@ -79,6 +79,7 @@ pub(crate) async fn post_records(
     {
         result = Box::pin(gateway.writes.confirm_lease(generation)).await.and(result);
     }
+    gateway.request_faults.read_lag.advance_to_head();
     traced.end_write(result.as_ref().err()).await;
     result
 }

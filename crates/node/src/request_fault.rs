@@ -58,6 +58,8 @@ pub enum RequestAction {
     LoseResponse {
         mode: LossMode,
         retry_window: Duration,
+        /// Refuses the first retry after `retry_window`.
+        retry_status: Option<u16>,
     },
     RefuseWrite {
         status: u16,
@@ -105,6 +107,9 @@ pub enum RequestAction {
     StallStream {
         delay: Option<Duration>,
         after_events: u64,
+    },
+    LagReads {
+        delay: Duration,
     },
 }
 
@@ -199,7 +204,7 @@ impl RequestAction {
     }
 
     pub fn is_about_reads(self) -> bool {
-        matches!(self, Self::RefuseRead { .. } | Self::ShortenPage { .. })
+        matches!(self, Self::RefuseRead { .. } | Self::ShortenPage { .. } | Self::LagReads { .. })
             || self.is_about_open_streams()
             || self.truncates(TruncationTarget::Page)
     }
@@ -211,7 +216,10 @@ impl RequestAction {
     /// How long a selected request stays affected; `None` if that lasts until the fault ends.
     pub fn get_effect_duration(self) -> Option<Duration> {
         match self {
-            Self::LoseResponse { mode: LossMode::Hang, retry_window } => Some(retry_window + RECEIPT_TIMEOUT),
+            Self::LoseResponse { mode: LossMode::Hang, retry_window, .. }
+            | Self::LoseResponse { retry_status: Some(_), retry_window, .. } => {
+                Some(retry_window + RECEIPT_TIMEOUT)
+            }
             // A retry loop extends the window.
             Self::RefuseWrite { retry_window, retry_after_s: 1.., .. } if !retry_window.is_zero() => {
                 Some(retry_window.max(MAX_LOOP_DURATION))
@@ -223,7 +231,7 @@ impl RequestAction {
             Self::HoldWrite { delay } | Self::WithholdRound { delay } | Self::StallStream { delay, .. } => {
                 delay
             }
-            Self::SaveLate { delay } => Some(delay),
+            Self::SaveLate { delay } | Self::LagReads { delay } => Some(delay),
             // A draw's round is withheld for that long.
             Self::DelayReceipt { delay } => Some(2 * delay),
             Self::RefuseRead { .. }

@@ -118,7 +118,11 @@ mod tests {
         timeline.samples[0].latency_p50_ms = Some(60.0);
         timeline.samples[2].slowest_write = Some(SlowWrite { latency_ms: 1_060, send_ms: 2_500 });
         let hold = |delay_ms| RequestAction::HoldWrite { delay: Some(Duration::from_millis(delay_ms)) };
-        let loss = RequestAction::LoseResponse { mode: LossMode::Reset, retry_window: Duration::ZERO };
+        let loss = RequestAction::LoseResponse {
+            mode: LossMode::Reset,
+            retry_window: Duration::ZERO,
+            retry_status: None,
+        };
         timeline.faults = vec![
             create_request_fault(hold(2_000), &[]),
             create_request_fault(hold(3_000), &[1_000]),

@@ -144,6 +144,12 @@ impl ChainIndex {
         self.read_state().get_totals().record_count
     }
 
+    /// The committed height, and the record count at that height.
+    pub fn get_head(&self) -> (Height, u64) {
+        let state = self.read_state();
+        (state.get_committed_height(), state.get_record_count())
+    }
+
     /// A few heights, among which is that of the block that contains `position`.
     pub(crate) fn find_record_heights(&self, position: Position) -> Option<RangeInclusive<u64>> {
         self.read_state().find_first_span(|totals| totals.record_count > position.0)

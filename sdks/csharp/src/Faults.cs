@@ -30,6 +30,7 @@ public enum FaultType
     DelayReceipt,
     TruncateResponse,
     StallStream,
+    LagReads,
 }
 
 public enum Behavior

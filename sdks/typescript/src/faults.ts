@@ -62,7 +62,12 @@ export type Fault = { duration?: string } & (
   | { type: "beacon_delay"; operators: number[]; delay: string; jitter?: string }
   | { type: "beacon_drift"; operators: number[]; offset?: string; drift_ms_per_s?: number }
   | { type: "beacon_equivocation"; operators: number[]; colluding?: boolean }
-  | ({ type: "lose_response"; mode?: "reset" | "504" | "hang"; retry_window?: string } & WriteSelector)
+  | ({
+      type: "lose_response";
+      mode?: "reset" | "504" | "hang";
+      retry_window?: string;
+      status?: 429 | 503;
+    } & WriteSelector)
   | ({
       type: "refuse_write";
       status?: 429 | 503;
@@ -77,7 +82,7 @@ export type Fault = { duration?: string } & (
       after_events?: number;
     } & WriteSelector)
   | ({ type: "stall_stream"; delay?: string; after_events?: number } & RequestSelector)
-  | ({ type: "withhold_round"; delay?: string } & RequestSelector)
+  | ({ type: "withhold_round" | "lag_reads"; delay?: string } & RequestSelector)
   | ({ type: "expire_round"; mode?: "refuse" | "late" } & RequestSelector)
   | ({ type: "leak_round" | "split_event" } & RequestSelector)
   | ({ type: "refuse_read"; retry_after?: string } & RequestSelector)

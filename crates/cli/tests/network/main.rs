@@ -27,6 +27,7 @@ mod priorities;
 mod process_limit;
 mod random_faults;
 mod read_api;
+mod read_lag;
 mod readers;
 mod recovery;
 mod released_data;

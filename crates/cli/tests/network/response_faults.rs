@@ -42,6 +42,14 @@ fn dropped_request_is_reset_and_not_saved() {
 }
 
 #[test]
+fn retry_of_a_saved_write_is_refused_once() {
+    let (network, bet) = (start_network(), create_bet("a", 1));
+    network.start_fault(json!({"type": "lose_response", "status": 503, "count": 1}));
+    assert_eq!([(); 3].map(|()| attempt_write(&network, "a", &bet)), [0, 503, 200]);
+    assert_eq!(list_amounts(&network), [1]);
+}
+
+#[test]
 fn late_save_follows_the_retry_or_the_next_write_on_its_key_or_the_delay() {
     let network = start_network();
     let send_selected_write = |idempotency_key: &str, amount, delay: &str| {

@@ -31,6 +31,22 @@ fn list_fields(entries: &Value, name: &str) -> Value {
 }
 
 #[test]
+fn app_suite_faults_a_later_write_that_depends_on_its_seed() {
+    let find_last_faulted_write = |seed: &str| {
+        let network = TestNetwork::start(&["--validators", "4", "--scenario", "app-suite", "--seed", seed]);
+        let is_faulted = |index: &u64| {
+            let is_saved = || attempt_write(&network, &index.to_string(), &create_bet("a", *index)) == 200;
+            let was_saved_at_once = is_saved();
+            wait_until("the write is saved", is_saved);
+            !was_saved_at_once
+        };
+        Vec::from_iter((0..9).filter(is_faulted)).pop().unwrap()
+    };
+    let indexes = ["1", "2", "3"].map(find_last_faulted_write);
+    assert!(indexes.iter().any(|index| *index != indexes[0]), "{indexes:?}");
+}
+
+#[test]
 fn each_key_meets_the_fault_and_a_refusal_lasts_for_its_window() {
     let network = TestNetwork::start(&["--validators", "4"]);
     let fault = json!({"type": "refuse_write", "retry_after": "7s", "retry_window": "1h", "per_key": true, "count": 1});

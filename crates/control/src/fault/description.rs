@@ -70,8 +70,9 @@ fn describe_action(action: RequestAction) -> Option<String> {
         false => format!("{answer} for {}", TimeSpan::from(retry_window)),
     };
     match action {
-        RequestAction::LoseResponse { mode, retry_window } => {
-            Some(add_window(Mode::from(mode).to_string(), retry_window))
+        RequestAction::LoseResponse { mode, retry_window, retry_status } => {
+            let refusal = retry_status.map(|status| format!(", then {status}")).unwrap_or_default();
+            Some(add_window(Mode::from(mode).to_string(), retry_window) + &refusal)
         }
         RequestAction::RefuseWrite { status, retry_window, .. } => {
             Some(add_window(status.to_string(), retry_window))
@@ -82,9 +83,9 @@ fn describe_action(action: RequestAction) -> Option<String> {
         RequestAction::BreakStream { after_events, .. } => Some(format!("after_events {after_events}")),
         RequestAction::ExpireRound { mode } => Some(Mode::from(mode).to_string()),
         RequestAction::ShortenPage { limit } => Some(format!("limit {limit}")),
-        RequestAction::SaveLate { delay } | RequestAction::DelayReceipt { delay } => {
-            Some(TimeSpan::from(delay).to_string())
-        }
+        RequestAction::SaveLate { delay }
+        | RequestAction::DelayReceipt { delay }
+        | RequestAction::LagReads { delay } => Some(TimeSpan::from(delay).to_string()),
         RequestAction::TruncateResponse { target, .. } => Some(Mode::from(target).to_string()),
         RequestAction::DropRequest
         | RequestAction::LeakRound

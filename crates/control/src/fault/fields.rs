@@ -76,7 +76,7 @@ pub struct FaultFields {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long, num_args = 0..=1, default_missing_value = "true")]
     pub one_way: Option<bool>,
-    /// delay, beacon_delay: the added latency; hold_write, withhold_round, stall_stream: the time until the release [default: until the fault ends]; delay_receipt [default: 100ms]; save_late [default: 2s]
+    /// delay, beacon_delay: the added latency; hold_write, withhold_round, stall_stream: the time until the release [default: until the fault ends]; delay_receipt [default: 100ms]; save_late [default: 2s]; lag_reads [default: 1s]
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long)]
     pub delay: Option<TimeSpan>,
@@ -149,7 +149,7 @@ pub struct FaultFields {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long)]
     pub retry_window: Option<TimeSpan>,
-    /// refuse_write: the HTTP status, 429 or 503 [default: 429]
+    /// refuse_write: the HTTP status, 429 or 503 [default: 429]; lose_response: the status that refuses the next retry [default: none]
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long)]
     pub status: Option<u16>,

@@ -98,6 +98,7 @@ impl Fault {
                 RequestAction::DelayReceipt { .. } => FaultType::DelayReceipt,
                 RequestAction::TruncateResponse { .. } => FaultType::TruncateResponse,
                 RequestAction::StallStream { .. } => FaultType::StallStream,
+                RequestAction::LagReads { .. } => FaultType::LagReads,
             },
         }
     }

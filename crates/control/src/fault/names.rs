@@ -96,6 +96,9 @@ pub enum FaultType {
     /// An open stream sends no byte
     #[value(alias = "stall-stream")]
     StallStream,
+    /// A gateway's reads show the other gateways' records later
+    #[value(alias = "lag-reads")]
+    LagReads,
 }
 
 impl FaultType {
@@ -107,6 +110,11 @@ impl FaultType {
             }
             _ => Role::Gateway,
         }
+    }
+
+    /// Whether a fault of this type selects the app's requests. The others act on nodes.
+    pub fn selects_requests(self) -> bool {
+        self.get_target_role() == Role::Gateway && self != Self::GatewayCrash
     }
 
     /// The fields that apply, besides `type`, `at`, `every` and `duration`.
@@ -125,7 +133,7 @@ impl FaultType {
             Self::BeaconDelay => [BEACON, &["delay", "jitter"]].concat(),
             Self::BeaconDrift => [BEACON, &["offset", "drift_ms_per_s"]].concat(),
             Self::BeaconEquivocation => [BEACON, &["colluding"]].concat(),
-            Self::LoseResponse => [&["mode", "retry_window", "has_draw"], FILTER, LIMIT].concat(),
+            Self::LoseResponse => [&["mode", "retry_window", "status", "has_draw"], FILTER, LIMIT].concat(),
             Self::RefuseWrite => {
                 [&["status", "retry_after", "retry_window", "has_draw"], FILTER, LIMIT].concat()
             }
@@ -135,7 +143,7 @@ impl FaultType {
             Self::DropRequest => [&["has_draw"], FILTER, LIMIT].concat(),
             Self::TruncateResponse => [&["mode", "after_events", "has_draw"], FILTER, LIMIT].concat(),
             Self::StallStream => [&["delay", "after_events"], FILTER, LIMIT].concat(),
-            Self::WithholdRound => [&["delay"], FILTER, LIMIT].concat(),
+            Self::WithholdRound | Self::LagReads => [&["delay"], FILTER, LIMIT].concat(),
             Self::BreakStream => [&["after_events", "wait_for_event"], FILTER, LIMIT].concat(),
             Self::LeakRound | Self::SplitEvent => [FILTER, LIMIT].concat(),
             Self::ExpireRound => [&["mode"], FILTER, LIMIT].concat(),

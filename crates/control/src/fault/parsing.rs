@@ -17,6 +17,7 @@ pub(super) const DEFAULT_PAGE_LIMIT: u64 = 1;
 pub(super) const DEFAULT_RETRY_AFTER_S: u32 = 1;
 pub(super) const DEFAULT_SAVE_DELAY: Duration = Duration::from_secs(2);
 pub(super) const DEFAULT_RECEIPT_DELAY: Duration = Duration::from_millis(100);
+pub(super) const DEFAULT_READ_LAG: Duration = Duration::from_secs(1);
 const MIN_REPEAT_PERIOD: TimeSpan = TimeSpan::from_milliseconds(100);
 const MAX_PATTERN_BYTES: usize = 1_024;
 const MAX_DRIFT_MS_PER_S: f64 = 1e6;
@@ -71,9 +72,8 @@ impl FaultFields {
             check_field!(number > 0, "at_write", "is 0; expected at least 1");
             let is_single = self.at.is_none() && self.every.is_none() && self.duration_from.is_none();
             check_field!(is_single, "at_write", "excludes `at`, `every` and `duration_from`");
-            let selects_requests = self.fault_type.list_fields().contains(&"skip");
             check_field!(
-                !selects_requests,
+                !self.fault_type.selects_requests(),
                 "at_write",
                 "applies to faults on nodes; use `skip` to select a request"
             );
@@ -112,6 +112,8 @@ impl FaultFields {
         let delay = self.delay.map(TimeSpan::to_duration);
         let retry_window = self.retry_window.unwrap_or_default().to_duration();
         let retry_after_s = self.parse_retry_after_s()?;
+        let status = self.status.unwrap_or(DEFAULT_REFUSAL_STATUS);
+        check_field!(matches!(status, 429 | 503), "status", "is {status}; expected 429 or 503");
         Ok(match self.fault_type {
             FaultType::Hostile => self.parse_hostility()?,
             FaultType::Crash => Effect::Crash { disk },
@@ -129,11 +131,13 @@ impl FaultFields {
             }
             FaultType::LoseResponse => {
                 let mode = self.parse_mode(&[LossMode::Reset, LossMode::GatewayTimeout, LossMode::Hang])?;
-                self.parse_selection(RequestAction::LoseResponse { mode, retry_window })?
+                self.parse_selection(RequestAction::LoseResponse {
+                    mode,
+                    retry_window,
+                    retry_status: self.status,
+                })?
             }
             FaultType::RefuseWrite => {
-                let status = self.status.unwrap_or(DEFAULT_REFUSAL_STATUS);
-                check_field!(matches!(status, 429 | 503), "status", "is {status}; expected 429 or 503");
                 self.parse_selection(RequestAction::RefuseWrite { status, retry_after_s, retry_window })?
             }
             FaultType::HoldWrite => self.parse_selection(RequestAction::HoldWrite { delay })?,
@@ -168,6 +172,9 @@ impl FaultFields {
                     target,
                     after_events: self.after_events.unwrap_or(0),
                 })?
+            }
+            FaultType::LagReads => {
+                self.parse_selection(RequestAction::LagReads { delay: delay.unwrap_or(DEFAULT_READ_LAG) })?
             }
             FaultType::StallStream => self.parse_selection(RequestAction::StallStream {
                 delay,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use wildgate_node::{ExpiryMode, LossMode, RequestAction, RequestFilter, RequestLimit, TruncationTarget};
 
 use super::parsing::{
-    DEFAULT_EVENT_COUNT, DEFAULT_PAGE_LIMIT, DEFAULT_RECEIPT_DELAY, DEFAULT_REFUSAL_STATUS,
+    DEFAULT_EVENT_COUNT, DEFAULT_PAGE_LIMIT, DEFAULT_READ_LAG, DEFAULT_RECEIPT_DELAY, DEFAULT_REFUSAL_STATUS,
     DEFAULT_RETRY_AFTER_S, DEFAULT_SAVE_DELAY,
 };
 use super::{Disk, DurationOrigin, Effect, Fault, FaultFields};
@@ -70,7 +70,8 @@ impl FaultFields {
 
     fn set_action(&mut self, action: RequestAction) {
         match action {
-            RequestAction::LoseResponse { mode, retry_window } => {
+            RequestAction::LoseResponse { mode, retry_window, retry_status } => {
+                self.status = retry_status;
                 self.mode = omit_default(mode, LossMode::default()).map(Into::into);
                 self.retry_window = omit_default(retry_window, Duration::ZERO).map(Into::into);
             }
@@ -104,6 +105,9 @@ impl FaultFields {
             RequestAction::StallStream { delay, after_events } => {
                 self.delay = delay.map(Into::into);
                 self.after_events = omit_default(after_events, 0);
+            }
+            RequestAction::LagReads { delay } => {
+                self.delay = omit_default(delay, DEFAULT_READ_LAG).map(Into::into)
             }
             RequestAction::LeakRound | RequestAction::SplitEvent | RequestAction::DropRequest => {}
         }

@@ -2,6 +2,7 @@
 
 mod fault_validation;
 pub mod file;
+mod later_faults;
 pub mod presets;
 mod validation;
 

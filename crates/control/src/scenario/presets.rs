@@ -5,6 +5,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use wildgate_node::Delay;
 use wildgate_types::{BeaconMode, Behavior};
 
+use super::later_faults::format_later_faults;
 use super::{MAX_HOSTILE, Scenario};
 use crate::NetworkOptions;
 use crate::fault::{Disk, Effect, Fault, FaultType, Selector};
@@ -41,7 +42,8 @@ impl Scenario {
             Some(Preset::AppHostile) => toml::from_str(include_str!("presets/app-hostile-0.2.0.toml"))
                 .expect("a test parses every preset"),
             Some(preset @ Preset::AppSuite) => {
-                let mut scenario = preset.create_scenario(self);
+                let mut scenario: Scenario = toml::from_str(preset.get_file().unwrap_or_default())
+                    .expect("a test parses every preset");
                 scenario.faults.retain(|fault| {
                     !matches!(fault.get_type(), FaultType::SaveLate | FaultType::DelayReceipt)
                 });
@@ -82,9 +84,15 @@ impl Preset {
         }
     }
 
+    /// The tables that follow those of `get_file`.
+    fn format_seeded_faults(self, seed: u64) -> String {
+        if self == Self::AppSuite { format_later_faults(seed) } else { String::new() }
+    }
+
     fn create_scenario(self, base: &Scenario) -> Scenario {
         if let Some(text) = self.get_file() {
-            return toml::from_str(text).expect("a test parses every preset");
+            let text = text.to_owned() + &self.format_seeded_faults(base.get_seed());
+            return toml::from_str(&text).expect("a test parses every preset");
         }
         let fault_limit = base.get_fault_limit();
         let hostile_count = base.hostile.unwrap_or(fault_limit.min(1_000) * 23 / 33).min(fault_limit);
@@ -121,7 +129,7 @@ impl Preset {
         let keys = [("seed", seed), ("validators", validator_count.map(u64::from))];
         let lines: String =
             keys.iter().filter_map(|(key, value)| Some(format!("{key} = {}\n", (*value)?))).collect();
-        Ok(format!("{title}\n\n{lines}{body}"))
+        Ok(format!("{title}\n\n{lines}{body}{}", self.format_seeded_faults(scenario.get_seed())))
     }
 }
 

@@ -1,8 +1,10 @@
 //! Applies the faults that select requests. While none is in force, a request costs one check.
 
 mod expiry;
+mod lagged_responses;
 mod late_saves;
 mod operators;
+mod read_lag;
 mod reads;
 mod refusals;
 mod retry_loops;
@@ -26,6 +28,7 @@ use wildgate_node::{AppRecorder, FaultId, NodeConfig, NodeFaults, RequestAction}
 use self::expiry::DrawEvent;
 use self::late_saves::WriteEvent;
 use self::operators::OperatorClient;
+use self::read_lag::ReadLag;
 pub(crate) use self::reads::add_read_faults;
 use self::refusals::RefusalWindow;
 use self::retry_loops::RetryLoops;
@@ -44,6 +47,7 @@ pub(crate) struct RequestFaults {
     /// Where the selected requests are reported.
     pub activity: Arc<ActivityLog>,
     pub faults: watch::Receiver<NodeFaults>,
+    pub read_lag: ReadLag,
     selector: Arc<RequestSelector>,
     operators: OperatorClient,
     /// By idempotency key, so that a retry does not overtake its held first attempt.
@@ -79,6 +83,7 @@ impl RequestFaults {
             )),
             activity,
             faults,
+            read_lag: ReadLag::default(),
             operators: OperatorClient::new(config)?,
             holds: Mutex::default(),
             held_bytes: Arc::new(Semaphore::new(MAX_HELD_BYTES)),

@@ -22,11 +22,11 @@ use super::streams::wrap_stream;
 use super::summary::{Labels, RequestSummary};
 
 const STREAM_ROUTE: &str = "/v1/records/stream";
-const DRAW_ROUTE: &str = "/v1/draws/";
+pub(super) const DRAW_ROUTE: &str = "/v1/draws/";
 const PAGE_ROUTES: [&str; 3] = ["/v1/records", "/v1/draws", "/v1/heights"];
 
-struct ReadFaults {
-    faults: Arc<RequestFaults>,
+pub(super) struct ReadFaults {
+    pub faults: Arc<RequestFaults>,
     /// The read routes without this layer.
     router: Router,
 }
@@ -40,9 +40,9 @@ struct PageQuery {
 }
 
 #[derive(Deserialize)]
-struct Page<Entry> {
+pub(super) struct Page<Entry> {
     #[serde(alias = "draws", alias = "heights")]
-    records: Vec<Entry>,
+    pub records: Vec<Entry>,
 }
 
 pub(crate) fn add_read_faults(router: Router, faults: Arc<RequestFaults>) -> Router {
@@ -62,7 +62,13 @@ async fn answer_read(State(reads): State<Arc<ReadFaults>>, mut request: Request,
     // A stream may meet a fault that starts later.
     let route = find_route(request.uri().path())
         .filter(|route| is_app_read && (has_faults || *route == STREAM_ROUTE));
-    let Some(route) = route else { return next.run(request).await };
+    let Some(route) = route else {
+        let response = next.run(request).await;
+        if is_app_read {
+            reads.faults.read_lag.advance_to_head();
+        }
+        return response;
+    };
     let Ok(Query(PageQuery { kind, key, key_prefix, limit })) = Query::try_from_uri(request.uri()) else {
         return next.run(request).await;
     };
@@ -86,8 +92,13 @@ async fn answer_read(State(reads): State<Arc<ReadFaults>>, mut request: Request,
             break;
         }
     }
+    // A copy, because the URI would pin the connection's read buffer while the handler waits.
+    let uri = Uri::try_from(request.uri().to_string()).unwrap_or_default();
     let mut response = next.run(request).await;
     if route != STREAM_ROUTE || !response.status().is_success() {
+        if reads.faults.read_lag.has_horizon() {
+            response = reads.lag_response(&uri, &summary, response).await;
+        }
         return truncate_page(response, &reads.faults, &summary);
     }
     // The app has read only the events that the faults let through.
@@ -120,11 +131,11 @@ fn refuse_read(mut selection: Selection) -> Response {
     Problem::create_unavailable(detail).with_retry_after(retry_after_s).with_fault(fault_id).into_response()
 }
 
-fn replace_limit(uri: &Uri, limit: u64) -> Option<Uri> {
+pub(super) fn replace_parameter(uri: &Uri, name: &str, value: u64) -> Option<Uri> {
     let parameters = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
     let query = form_urlencoded::Serializer::new(String::new())
-        .extend_pairs(parameters.filter(|(name, _)| name != "limit"))
-        .append_pair("limit", &limit.to_string())
+        .extend_pairs(parameters.filter(|(other, _)| other != name))
+        .append_pair(name, &value.to_string())
         .finish();
     format!("{}?{query}", uri.path()).parse().ok()
 }
@@ -141,11 +152,12 @@ impl ReadFaults {
         if requested_limit.unwrap_or(wildgate_server::DEFAULT_PAGE_LIMIT) <= limit {
             return None;
         }
-        let entries = self.read_page::<serde::de::IgnoredAny>(replace_limit(&uri, limit + 1)?).await?;
+        let entries =
+            self.read_page::<serde::de::IgnoredAny>(replace_parameter(&uri, "limit", limit + 1)?).await?;
         if entries.len() as u64 > limit {
             selection.confirm_request();
         }
-        replace_limit(&uri, limit)
+        replace_parameter(&uri, "limit", limit)
     }
 
     /// The read of one draw counts as a read with the kind and the key of its record.
@@ -153,11 +165,15 @@ impl ReadFaults {
         self.read_page(format!("/v1/records?from={position}&limit=1").parse().ok()?).await?.pop()
     }
 
+    /// No fault applies to this read.
+    pub(super) async fn send_read(&self, uri: Uri) -> Response {
+        let request = Request::get(uri).header(header::USER_AGENT, INTERNAL_USER_AGENT).body(Body::empty());
+        let Ok(response) = self.router.clone().call(request.expect("the URI and the header are valid")).await;
+        response
+    }
+
     async fn read_page<Entry: DeserializeOwned>(&self, uri: Uri) -> Option<Vec<Entry>> {
-        let request =
-            Request::get(uri).header(header::USER_AGENT, INTERNAL_USER_AGENT).body(Body::empty()).ok()?;
-        let Ok(response) = self.router.clone().call(request).await;
-        let body = axum::body::to_bytes(response.into_body(), usize::MAX).await.ok()?;
+        let body = axum::body::to_bytes(self.send_read(uri).await.into_body(), usize::MAX).await.ok()?;
         serde_json::from_slice(&body).ok().map(|page: Page<Entry>| page.records)
     }
 }

@@ -15,7 +15,7 @@ use wildgate_node::{FaultId, NodeFaults, RequestAction, RequestFault, Truncation
 use super::RequestFaults;
 use super::selection::{Selection, derive_fraction, is_match};
 use super::summary::RequestSummary;
-use crate::trusted::store_stream_position;
+use crate::trusted::{find_stream_position, store_stream_position};
 
 /// Lets a busy client read one piece before the next arrives.
 const PIECE_INTERVAL: Duration = Duration::from_millis(50);
@@ -109,6 +109,9 @@ impl FaultyStream {
                     },
                 }
             }
+            if let Some(end_position) = self.select_lag() {
+                self.request_faults.read_lag.wait_until_visible(end_position).await;
+            }
             let chunk = std::mem::take(&mut self.uncut);
             self.cut_chunk(chunk);
             self.chunk = self.unsent.clone();
@@ -122,6 +125,13 @@ impl FaultyStream {
         let event_end = memchr::memmem::rfind(delivered, b"\n\n").unwrap_or(0);
         store_stream_position(&delivered[..event_end], &self.delivered_position);
         Some(Ok(self.unsent.split_to(length)))
+    }
+
+    /// The position after the last event of `uncut`, if a `lag_reads` delays that event.
+    fn select_lag(&self) -> Option<u64> {
+        let end_position =
+            self.request_faults.read_lag.has_horizon().then(|| find_stream_position(&self.uncut))??;
+        self.request_faults.select_horizon(&self.request, end_position).map(|_| end_position)
     }
 
     /// Starts to count under the new faults, and forgets the ended ones.

@@ -41,13 +41,17 @@ pub(crate) struct LossWindow {
     /// The part of the receipt that `truncate_response` sends.
     truncation_fraction: Option<f64>,
     end_time: Instant,
+    /// For the first retry after `end_time`.
+    retry_status: Option<u16>,
+    /// Of that retry.
+    refusal_status: Option<StatusCode>,
 }
 
 impl LossWindow {
     /// `None` for a reset connection.
     pub fn get_status(&self) -> Option<StatusCode> {
         let status = (self.mode != LossMode::Reset).then_some(StatusCode::GATEWAY_TIMEOUT);
-        self.truncation_fraction.map(|_| StatusCode::OK).or(status)
+        self.refusal_status.or(self.truncation_fraction.map(|_| StatusCode::OK)).or(status)
     }
 }
 
@@ -308,10 +312,12 @@ fn create_loss_window(selection: &Selection) -> Option<LossWindow> {
         mode: LossMode::Reset,
         truncation_fraction: None,
         end_time: now,
+        retry_status: None,
+        refusal_status: None,
     };
     match selection.action {
-        RequestAction::LoseResponse { mode, retry_window } => {
-            Some(LossWindow { mode, end_time: now + retry_window, ..loss })
+        RequestAction::LoseResponse { mode, retry_window, retry_status } => {
+            Some(LossWindow { mode, retry_status, end_time: now + retry_window, ..loss })
         }
         RequestAction::TruncateResponse { .. } => {
             Some(LossWindow { truncation_fraction: Some(selection.get_truncation_fraction()), ..loss })
@@ -344,8 +350,14 @@ impl RequestFaults {
     /// Call after the commit, because a retry can arrive before its first attempt is admitted.
     pub fn find_loss(&self, attempt: AttemptFaults, start_time: Instant) -> Option<LossWindow> {
         attempt.loss.or_else(|| {
-            let window = self.loss_windows.lock().get(&attempt.key_hash?).copied();
-            window.filter(|window| start_time < window.end_time && self.is_in_force(window.fault_id))
+            let mut windows = self.loss_windows.lock();
+            let window =
+                windows.get_mut(&attempt.key_hash?).filter(|window| self.is_in_force(window.fault_id))?;
+            if start_time < window.end_time {
+                return Some(*window);
+            }
+            let refusal_status = StatusCode::from_u16(window.retry_status.take()?).ok();
+            Some(LossWindow { refusal_status, ..*window })
         })
     }
 
@@ -360,6 +372,10 @@ impl RequestFaults {
         start_time: Instant,
         receipt: Option<Receipt>,
     ) -> Response {
+        if let Some(status) = loss.refusal_status {
+            let detail = format!("fault {} (lose_response) refused this attempt", loss.fault_id);
+            return Problem::new(status, detail).with_retry_after(0).into_response();
+        }
         if let Some(fraction) = loss.truncation_fraction {
             return truncate_response(Json(receipt).into_response(), loss.fault_id, fraction);
         }

@@ -29,6 +29,7 @@ FaultType = Literal[
     "delay_receipt",
     "truncate_response",
     "stall_stream",
+    "lag_reads",
 ]
 
 Behavior = Literal[

@@ -1,0 +1,121 @@
+//! `lag_reads`: the prefix of the log that a lagging gateway shows.
+//!
+//! The fault must not make a gateway forget what it has shown. So the horizon never decreases, and any response that
+//! the fault does not alter, such as a receipt, first advances it to the gateway's head.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
+use wildgate_node::{NodeFaults, RequestAction};
+use wildgate_server::ChainIndex;
+use wildgate_types::Height;
+
+use super::RequestFaults;
+use super::selection::Candidates;
+use super::summary::RequestSummary;
+
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A committed height and the record count at it.
+pub(super) type Head = (Height, u64);
+
+struct Horizon {
+    index: Arc<ChainIndex>,
+    visible: Head,
+}
+
+/// It has a horizon only while a `lag_reads` is in force.
+#[derive(Default)]
+pub(crate) struct ReadLag(watch::Sender<Option<Horizon>>);
+
+fn find_max_delay(faults: &NodeFaults) -> Option<Duration> {
+    let delays = faults.requests.iter().filter_map(|fault| match fault.action {
+        RequestAction::LagReads { delay } => Some(delay),
+        _ => None,
+    });
+    delays.max()
+}
+
+impl ReadLag {
+    /// Makes every committed record visible.
+    pub fn advance_to_head(&self) {
+        let head = self.0.borrow().as_ref().map(|horizon| horizon.index.get_head());
+        head.inspect(|head| self.advance_horizon(*head));
+    }
+
+    pub(super) fn advance_horizon(&self, head: Head) {
+        self.0.send_if_modified(|horizon| {
+            let horizon = horizon.as_mut().filter(|horizon| horizon.visible < head);
+            horizon.map(|horizon| horizon.visible = head).is_some()
+        });
+    }
+
+    pub(super) fn has_horizon(&self) -> bool {
+        self.0.borrow().is_some()
+    }
+
+    /// The horizon, if it hides a record before `end_position`.
+    fn find_horizon(&self, end_position: u64) -> Option<Head> {
+        self.0
+            .borrow()
+            .as_ref()
+            .map(|horizon| horizon.visible)
+            .filter(|(_, record_count)| *record_count < end_position)
+    }
+
+    pub(super) async fn wait_until_visible(&self, end_position: u64) {
+        let is_visible = |horizon: &Option<Horizon>| {
+            horizon.as_ref().is_none_or(|horizon| horizon.visible.1 >= end_position)
+        };
+        _ = self.0.subscribe().wait_for(is_visible).await;
+    }
+}
+
+impl RequestFaults {
+    /// The horizon for a response to `request` with the records before `end_position`, if a fault hides one of them.
+    pub(super) fn select_horizon(&self, request: &RequestSummary, end_position: u64) -> Option<Head> {
+        let horizon = self.read_lag.find_horizon(end_position)?;
+        let select_request = |candidates: Candidates| {
+            candidates.select_request(|action| matches!(action, RequestAction::LagReads { .. }))
+        };
+        let Some(mut selection) = self.selector.list_candidates(request).into_iter().find_map(select_request)
+        else {
+            self.read_lag.advance_to_head();
+            return None;
+        };
+        selection.confirm_request();
+        Some(horizon)
+    }
+
+    /// Advances the horizon to each commit of `index` once the faults' delay has passed.
+    pub async fn maintain_horizon(self: Arc<Self>, index: Arc<ChainIndex>) {
+        let mut faults = self.faults.clone();
+        while faults.wait_for(|faults| find_max_delay(faults).is_some()).await.is_ok() {
+            // A gateway that starts must show every record that was confirmed before.
+            while index.read_readiness().check_readable().is_err() {
+                sleep(READINESS_POLL_INTERVAL).await;
+            }
+            let (mut commits, mut hidden_heads) = (index.watch_commits(), VecDeque::new());
+            self.read_lag.0.send_modify(|horizon| {
+                *horizon = Some(Horizon { index: index.clone(), visible: index.get_head() })
+            });
+            loop {
+                let Some(delay) = find_max_delay(&faults.borrow_and_update()) else { break };
+                let next = hidden_heads.front().map(|(time, head)| (*time + delay, *head));
+                let (due_time, head) = next.unwrap_or((Instant::now(), Head::default()));
+                tokio::select! {
+                    result = faults.changed() => if result.is_err() { return },
+                    Ok(()) = commits.changed() => hidden_heads.push_back((Instant::now(), index.get_head())),
+                    () = sleep_until(due_time), if next.is_some() => {
+                        hidden_heads.pop_front();
+                        self.read_lag.advance_horizon(head);
+                    }
+                }
+            }
+            self.read_lag.0.send_replace(None);
+        }
+    }
+}
