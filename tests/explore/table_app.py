@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 DEFECT = sys.argv[1] if len(sys.argv) > 1 else ""
-TEST_TIMEOUT_S = 5
+TEST_TIMEOUT_S = 9 if DEFECT == "hang_after_timeout" else 5
 # It is in the failure's message, and must stay text in the reports.
 TABLE_KEY = "<b>table</b>"
 
@@ -51,9 +51,15 @@ def place_bet(amount: int) -> None:
         if DEFECT == "new_key_for_third_bet" and amount == 3:
             idempotency_key = uuid.uuid4().hex
         try:
-            return send_request("/v1/records", body, idempotency_key, 1 if DEFECT == "new_key_after_timeout" else 60)
+            return send_request("/v1/records", body, idempotency_key, 1 if DEFECT.endswith("after_timeout") else 60)
         except TimeoutError:
+            if DEFECT == "hang_after_timeout":
+                signal.pause()
             idempotency_key = uuid.uuid4().hex
+            raise
+        except urllib.error.HTTPError as error:
+            if DEFECT == "new_key_after_refusal" and error.code in (429, 503):
+                idempotency_key = uuid.uuid4().hex
             raise
 
     retry_request(send_attempt)
@@ -71,3 +77,5 @@ signal.alarm(TEST_TIMEOUT_S)
 for amount in (1, 2, 3):
     place_bet(amount)
 assert (amounts := read_amounts()) == [1, 2, 3], f"{TABLE_KEY} has {amounts}"
+# The interpreter's shutdown restores the signal's default action, which would end a test that has passed.
+signal.alarm(0)

@@ -78,6 +78,25 @@ def test_timeout_after_one_short_fault_is_a_failure(tmp_path):
     assert [fault["type"] for fault in read_faults(tmp_path, failure)] == ["refuse_read"]
 
 
+def test_timeout_long_after_a_long_delay_has_ended_is_a_failure(tmp_path):
+    options = ["--seed=1", "--jobs=8", "--runs=0", "--long-delay=1500ms"]
+    assert run_explore(tmp_path, options, [*APP, "hang_after_timeout"]).returncode == 4
+    [failure] = list_failures(tmp_path)
+    assert [fault["delay"] for fault in read_faults(tmp_path, failure)] == ["1500ms"]
+
+
+def test_refusal_of_a_retry_is_no_proof_that_the_write_is_not_saved(tmp_path):
+    assert run_explore(tmp_path, SHORT_SEARCH, [*APP, "new_key_after_refusal"]).returncode == 4
+    [fault] = read_faults(tmp_path, list_failures(tmp_path)[0])
+    assert (fault["type"], fault["status"]) == ("lose_response", 503)
+
+
+def test_app_that_needs_a_periodic_beacon_gets_one(tmp_path):
+    script = f'curl --silent "$WILDGATE_URL/v1/genesis" | grep -vq on_demand && {shlex.join(APP)} new_key_for_third_bet'
+    assert run_explore(tmp_path, SHORT_SEARCH, ["sh", "-c", script]).returncode == 4
+    assert "beacon_mode" not in tomllib.loads((tmp_path / "explore-report/failure-1.toml").read_text())
+
+
 def test_schedule_that_always_fails_replaces_one_that_failed_by_chance(tmp_path):
     options = ["--seed=1", "--runs=0", "--long-delay=0", "--jobs=1"]
     assert run_explore(tmp_path, options, [*APP, "exit_after_504_and_one_reset"]).returncode == 4

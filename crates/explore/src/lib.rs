@@ -6,6 +6,7 @@
 //!
 //! Every run is a child process `wildgate run`, so the scenario file of a failure repeats exactly what was run.
 
+mod baseline;
 mod directed;
 mod failure;
 mod options;
@@ -13,15 +14,18 @@ mod output;
 mod profile;
 mod progress;
 mod random;
+mod run_permits;
+mod run_result;
 mod runner;
 mod schedule;
 mod search;
 mod shrink;
+mod test_command;
 
 use std::ffi::OsString;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use futures::future::LocalBoxFuture;
 use itertools::Itertools;
 use tokio::time::Instant;
@@ -32,9 +36,10 @@ use wildgate_report::Exploration;
 pub use crate::options::ExploreOptions;
 use crate::profile::Profile;
 use crate::progress::Progress;
-pub use crate::runner::CommandFactory;
 use crate::runner::Runner;
 use crate::schedule::Schedule;
+pub use crate::test_command::CommandFactory;
+use crate::test_command::TestCommand;
 
 const DEFAULT_TIME_LIMIT: Duration = Duration::from_secs(290);
 /// A slow suite gets the time of this many runs, if that is more.
@@ -53,8 +58,9 @@ pub fn explore_app(
     Box::pin(async move {
         let scenario = options.create_scenario()?;
         output::create_directory(&options.report_dir)?;
-        let runner = Runner::new(&options, scenario.clone(), command, create_command)?;
-        let exploration = run_steps(&options, &scenario, runner, &interruption).await?;
+        let runner =
+            Runner::new(scenario, TestCommand::new(&options, command, create_command)?, options.run_timeout);
+        let exploration = run_steps(&options, runner, &interruption).await?;
         exploration.write_files(&options.report_dir)?;
         Ok(exploration)
     })
@@ -62,38 +68,28 @@ pub fn explore_app(
 
 async fn run_steps(
     options: &ExploreOptions,
-    scenario: &Scenario,
     mut runner: Runner,
     interruption: &CancellationToken,
 ) -> Result<Exploration> {
     let (start_time, progress) = (Instant::now(), Progress::new());
-    let no_faults = Schedule::new(scenario.get_seed(), []);
-    progress.print_line(format_args!("running without faults, with seed {}", no_faults.seed));
-    let baseline = runner.measure_baseline(&no_faults, interruption).await?;
-    ensure!(
-        runner.profile.count_requests() > 0,
-        "the command sent no request to the network; it must use WILDGATE_URL, or attach through an SDK"
-    );
+    let baseline = baseline::measure_baseline(&mut runner, options, &progress, interruption).await?;
     let time_limit =
         options.time_limit.unwrap_or(DEFAULT_TIME_LIMIT.max(MIN_DEFAULT_RUN_COUNT * baseline.duration));
-    progress.print_line(format_args!("{} in {:.1} s", runner.profile, baseline.duration.as_secs_f64()));
-    runner.select_job_count(options, &no_faults, &progress, interruption).await?;
-
-    let schedules = list_schedules(options, scenario, &runner.profile);
+    let schedules = list_schedules(options, &runner.scenario, &runner.profile);
     let schedule_count = schedules.len();
     let search_end = start_time + time_limit.mul_f64(SEARCH_SHARE);
-    let mut results = search::run_schedules(&runner, schedules, search_end, &progress, interruption).await?;
+    let mut results = search::run_schedules(&runner, schedules, search_end, &progress, interruption).await;
     let searched_count = results.len();
     results.insert(0, baseline);
     let groups = search::group_failures(results);
     let shrunk =
         shrink::shrink_groups(&runner, options, groups, start_time + time_limit, &progress, interruption);
-    let mut failures = shrunk.await?;
+    let mut failures = shrunk.await;
     progress.finish();
     failures.sort_by_key(|failure| failure.status);
     let failures = output::write_failures(&runner, &options.report_dir, failures)?;
     Ok(Exploration {
-        seed: no_faults.seed,
+        seed: runner.scenario.get_seed(),
         duration_ms: start_time.elapsed().as_millis() as u64,
         schedule_count,
         searched_count,
@@ -108,7 +104,8 @@ fn list_schedules(options: &ExploreOptions, scenario: &Scenario, profile: &Profi
     let seed = scenario.get_seed();
     let create_schedule = |fault| Schedule::new(seed, [fault]);
     let broad = directed::list_broad_faults(profile, scenario).into_iter().map(create_schedule);
-    let long = directed::list_long_faults(profile, options.long_delay).into_iter().map(create_schedule);
+    let long =
+        directed::list_long_faults(profile, scenario, options.long_delay).into_iter().map(create_schedule);
     let aimed = directed::list_aimed_faults(profile).into_iter().map(create_schedule);
     let random =
         (1..=options.runs).map(|index| random::generate_schedule(seed, index, profile, scenario, options));

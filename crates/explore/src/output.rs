@@ -6,7 +6,8 @@ use anyhow::{Context, Result};
 use itertools::Itertools;
 use wildgate_report::{ExploredFailure, FAILURES_FILE_NAME};
 
-use crate::runner::{OUTPUT_FILE_NAME, RUN_LOG_NAME, Runner};
+use crate::run_result::{OUTPUT_FILE_NAME, RUN_LOG_NAME};
+use crate::runner::Runner;
 use crate::shrink::ShrunkFailure;
 
 const RUN_FILE_NAMES: [&str; 5] =
@@ -73,6 +74,7 @@ fn write_failure(
         scenario_file,
         run_directory: name.to_owned(),
         repeat_command: runner
+            .command
             .format_repeat_command(&scenario_path.to_string_lossy(), shrunk.test.as_deref())?,
     };
     // A line break or a control character would end the comment.

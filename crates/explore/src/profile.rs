@@ -17,6 +17,10 @@ pub struct KindProfile {
 }
 
 impl KindProfile {
+    pub fn count_keys(&self) -> u64 {
+        self.key_counts.len() as u64
+    }
+
     pub fn get_max_count_per_key(&self) -> u64 {
         self.key_counts.values().copied().max().unwrap_or(0)
     }
@@ -32,8 +36,15 @@ pub struct Profile {
     pub read_count: u64,
     pub stream_count: u64,
     pub reads_heights_or_rounds: bool,
-    pub validator_request_count: u64,
-    pub operator_request_count: u64,
+    /// The indexes of the validators that the app calls.
+    pub validators: BTreeSet<u16>,
+    pub operators: BTreeSet<u16>,
+    /// The records with each key.
+    record_counts: BTreeMap<Option<String>, u64>,
+    /// Whether a stream has no `key` filter, and so has the records of several keys.
+    has_wide_stream: bool,
+    /// The reads of each path with each filter.
+    read_counts: BTreeMap<String, u64>,
 }
 
 impl Profile {
@@ -41,8 +52,8 @@ impl Profile {
         let Event::Request(request) = event else { return };
         match node {
             Node::Gateway(_) => self.add_gateway_request(request),
-            Node::Validator(_) => self.validator_request_count += 1,
-            Node::Operator(_) => self.operator_request_count += 1,
+            Node::Validator(index) => _ = self.validators.insert(index),
+            Node::Operator(index) => _ = self.operators.insert(index),
             Node::Supervisor => {}
         }
     }
@@ -51,22 +62,14 @@ impl Profile {
         if self.clients.len() < MAX_NAME_COUNT {
             self.clients.extend(request.client.as_deref().map(String::from));
         }
-        let Some(write) = &request.write else {
-            let has_prefix = |prefix| request.target.starts_with(prefix);
-            self.reads_heights_or_rounds |= has_prefix("/v1/heights") || has_prefix("/drand");
-            *(if has_prefix("/v1/records/stream") {
-                &mut self.stream_count
-            } else {
-                &mut self.read_count
-            }) += 1;
-            return;
-        };
+        let Some(write) = &request.write else { return self.add_read(&request.target) };
         if write.is_waiting {
             return;
         }
         self.write_count += 1;
         let (mut seen_kinds, mut seen_labels) = (BTreeSet::new(), BTreeSet::new());
         for record in &write.records {
+            *self.record_counts.entry(record.key.as_deref().map(String::from)).or_default() += 1;
             if self.kinds.len() == MAX_NAME_COUNT && !self.kinds.contains_key(record.kind.as_str()) {
                 continue;
             }
@@ -78,12 +81,26 @@ impl Profile {
         }
     }
 
+    fn add_read(&mut self, target: &str) {
+        let (path, query) = target.split_once('?').unwrap_or((target, ""));
+        self.reads_heights_or_rounds |= path == "/v1/heights" || path.starts_with("/drand");
+        if path == "/v1/records/stream" {
+            self.stream_count += 1;
+            self.has_wide_stream |= !query.split('&').any(|parameter| parameter.starts_with("key="));
+            return;
+        }
+        let filters = query
+            .split('&')
+            .filter(|parameter| parameter.starts_with("key") || parameter.starts_with("kind="));
+        self.read_count += 1;
+        *self.read_counts.entry([path].into_iter().chain(filters).collect()).or_default() += 1;
+    }
+
     pub fn count_requests(&self) -> u64 {
         self.write_count
             + self.read_count
             + self.stream_count
-            + self.validator_request_count
-            + self.operator_request_count
+            + (self.validators.len() + self.operators.len()) as u64
     }
 
     pub fn count_draws(&self) -> u64 {
@@ -94,9 +111,14 @@ impl Profile {
         self.kinds.values().flat_map(|kind| kind.key_counts.keys()).collect::<BTreeSet<_>>().len() as u64
     }
 
-    /// An upper bound of the writes on one key, and so of the events of its stream.
-    pub fn count_writes_per_key(&self) -> u64 {
-        self.kinds.values().map(KindProfile::get_max_count_per_key).sum()
+    /// An upper bound of the events of one stream.
+    pub fn count_events(&self) -> u64 {
+        let counts = self.record_counts.values().copied().filter(|_| self.stream_count > 0);
+        if self.has_wide_stream { counts.sum() } else { counts.max().unwrap_or(0) }
+    }
+
+    pub fn count_reads_per_filter(&self) -> u64 {
+        self.read_counts.values().copied().max().unwrap_or(0)
     }
 }
 
@@ -141,5 +163,6 @@ pub(crate) mod tests {
         let profile = create_profile();
         assert_eq!(profile.to_string(), "passed with writes=8 kinds=2 draws=2 reads=1 streams=1");
         assert_eq!((profile.kinds["bet"].get_max_count_per_key(), profile.count_keys()), (3, 2));
+        assert_eq!((profile.count_events(), profile.count_reads_per_filter()), (16, 1));
     }
 }

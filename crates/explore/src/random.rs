@@ -4,7 +4,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
-use wildgate_control::Scenario;
+use wildgate_control::{Role, Scenario};
 
 use crate::ExploreOptions;
 use crate::directed::{list_aimed_faults, list_broad_faults, list_long_actions};
@@ -23,6 +23,8 @@ pub fn generate_schedule(
     let mut generator = ChaCha8Rng::seed_from_u64(seed);
     let mut candidates = list_broad_faults(profile, scenario);
     candidates.extend(list_aimed_faults(profile).choose_multiple(&mut generator, 4).cloned());
+    // The faults on several validators or operators together could exceed what the network tolerates.
+    candidates.retain(|fault| fault.fault_type.get_target_role() == Role::Gateway);
     candidates.shuffle(&mut generator);
     let (mut faults, mut budget) = (Vec::new(), options.delay_budget);
     // Of several faults of one type the earliest applies, so the long one is first.

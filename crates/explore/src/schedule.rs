@@ -6,11 +6,13 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use wildgate_control::{Fault, FaultFields, FaultType, Scenario, TimeSpan};
 
-use crate::profile::Profile;
+use crate::profile::{KindProfile, Profile};
 
 /// What an app may take to react to one failed request.
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 pub const TYPICAL_BACKOFF: Duration = Duration::from_millis(100);
+/// The restart of a gateway, and the `Retry-After` that it gives meanwhile.
+const MAX_RESTART_TIME: Duration = Duration::from_secs(3);
 /// From this delay on, a correct app can exceed the timeout of its test.
 const MIN_LONG_DELAY: Duration = Duration::from_millis(500);
 
@@ -46,7 +48,10 @@ fn estimate_selection_count(fault: &FaultFields, profile: &Profile) -> u32 {
         (None, _) => 1,
         (_, None) => count.unwrap_or(u64::MAX),
         (_, Some(_)) => {
-            count.unwrap_or(u64::MAX).saturating_mul(profile.count_keys() + profile.stream_count + 1)
+            let kind = fault.kind.as_ref().and_then(|name| profile.kinds.get(name));
+            let key_count =
+                kind.map_or(profile.count_keys() + profile.stream_count + 1, KindProfile::count_keys);
+            count.unwrap_or(u64::MAX).saturating_mul(key_count)
         }
     };
     count.min(profile.count_requests()).try_into().unwrap_or(u32::MAX)
@@ -73,20 +78,27 @@ impl Schedule {
             && costly_faults.iter().all(|fault| fault.count == Some(1) && fault.once_per_kind.is_none())
     }
 
-    /// An upper bound of what the faults add to a run in which every selected request costs `delay` and `backoff`.
-    fn estimate_added_time(&self, profile: &Profile, backoff: Duration) -> Duration {
-        let estimate =
-            |fault| (get_delay(fault) + backoff).saturating_mul(estimate_selection_count(fault, profile));
+    /// An upper bound of what the faults add to a run in which every selected request costs `get_cost`.
+    fn estimate_added_time(
+        &self,
+        profile: &Profile,
+        get_cost: impl Fn(&FaultFields) -> Duration,
+    ) -> Duration {
+        let estimate = |fault| get_cost(fault).saturating_mul(estimate_selection_count(fault, profile));
         self.faults.iter().map(estimate).sum()
     }
 
     /// Half of the bound, since some of the waits overlap.
     pub fn estimate_typical_added_time(&self, profile: &Profile) -> Duration {
-        self.estimate_added_time(profile, TYPICAL_BACKOFF) / 2
+        self.estimate_added_time(profile, |fault| get_delay(fault) + TYPICAL_BACKOFF) / 2
     }
 
-    pub fn estimate_max_added_time(&self, profile: &Profile) -> Duration {
-        self.estimate_added_time(profile, MAX_BACKOFF)
+    /// An exponential backoff can wait for twice a fault's delay. Each selected request may also cost `round_wait`.
+    pub fn estimate_max_added_time(&self, profile: &Profile, round_wait: Duration) -> Duration {
+        self.estimate_added_time(profile, |fault| {
+            let recovery = if fault.fault_type.selects_requests() { MAX_BACKOFF } else { MAX_RESTART_TIME };
+            2 * get_delay(fault) + recovery + round_wait
+        })
     }
 
     /// Lower is simpler.
@@ -99,8 +111,13 @@ impl Schedule {
     }
 
     /// A scenario file with these faults before those of `base`, and without the keys that have their default value.
+    /// It has a second gateway if a `lag_reads` needs one.
     pub fn format_scenario(&self, base: &Scenario) -> Result<String> {
         let (mut keys, defaults) = (json!(base), json!(Scenario::default()));
+        if base.gateways <= Some(1) && self.faults.iter().any(|fault| fault.fault_type == FaultType::LagReads)
+        {
+            keys["gateways"] = 2.into();
+        }
         let keys = keys.as_object_mut().expect("a scenario is a table");
         keys.retain(|name, value| !["seed", "faults"].contains(&name.as_str()) && defaults[name] != *value);
         keys.values_mut()
@@ -138,6 +155,15 @@ mod tests {
         let text = Schedule::new(u64::MAX, [fault]).format_scenario(&base).unwrap();
         assert_eq!(toml::from_str::<Scenario>(&text).unwrap(), expected);
         assert!(!text.contains("allowed_hosts"), "{text}");
+    }
+
+    #[test]
+    fn lag_gets_a_second_gateway() {
+        let schedule = Schedule::new(1, [create_fault([&json!({"type": "lag_reads"})])]);
+        for (gateways, expected) in [(None, 2), (Some(3), 3)] {
+            let text = schedule.format_scenario(&Scenario { gateways, ..Scenario::default() }).unwrap();
+            assert_eq!(toml::from_str::<Scenario>(&text).unwrap().gateways, Some(expected));
+        }
     }
 
     #[test]

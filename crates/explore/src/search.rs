@@ -1,8 +1,8 @@
 //! Runs the schedules until a deadline, and groups their failures.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::Instant;
@@ -10,7 +10,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::failure::Group;
 use crate::progress::Progress;
-use crate::runner::{RunOptions, RunResult, Runner};
+use crate::run_result::RunResult;
+use crate::runner::{RunOptions, Runner};
 use crate::schedule::Schedule;
 
 /// The runs that have one failure.
@@ -38,14 +39,14 @@ pub async fn run_until<T>(
     }
 }
 
-/// Starts the schedules in their order. Returns the runs that have ended by `deadline`.
+/// Starts the schedules in their order. Returns the runs that have ended by `deadline`, without those that could not run.
 pub async fn run_schedules(
     runner: &Runner,
     schedules: Vec<Schedule>,
     deadline: Instant,
     progress: &Progress,
     interruption: &CancellationToken,
-) -> Result<Vec<RunResult>> {
+) -> Vec<RunResult> {
     progress.start_step("schedules to search", schedules.len());
     run_until(deadline, interruption, async |stop| {
         let runs =
@@ -53,9 +54,11 @@ pub async fn run_schedules(
         let (mut runs, mut results) = (FuturesUnordered::from_iter(runs), Vec::new());
         let mut seen_groups = BTreeSet::new();
         while let Some(result) = runs.next().await {
-            // The other runs must end their processes before the error is returned.
-            let Some(result) = result.inspect_err(|_| stop.cancel()).transpose() else { continue };
-            for failure in result.iter().flat_map(|result| &result.failures) {
+            // One failed launch, as on an overloaded machine, must not discard the other results.
+            let result =
+                result.inspect_err(|error| progress.print_line(format_args!("a run was skipped: {error:#}")));
+            let Ok(Some(result)) = result else { continue };
+            for failure in &result.failures {
                 if seen_groups.insert(failure.group.clone()) {
                     progress.print_line(format_args!("a run failed: {}", failure.message));
                 }
@@ -63,7 +66,7 @@ pub async fn run_schedules(
             progress.advance_step();
             results.push(result);
         }
-        results.into_iter().collect()
+        results
     })
     .await
 }
@@ -83,8 +86,12 @@ pub fn group_failures(results: Vec<RunResult>) -> Vec<FailureGroup> {
             groups.entry((group.clone(), fault_type)).or_insert_with(new_group).results.push(result.clone());
         }
     }
-    groups
-        .values_mut()
-        .for_each(|group| group.results.sort_by_key(|result| result.schedule.rank_complexity()));
+    for ((group, fault_type), FailureGroup { results, .. }) in &mut groups {
+        results.sort_by_key(|result| result.schedule.rank_complexity());
+        // Of the timeouts under long delays, the one that its delay explains least is most likely a hang.
+        if *group == Group::Timeout && fault_type.is_none() {
+            results.sort_by_key(|result| Reverse(result.excess_duration));
+        }
+    }
     groups.into_values().collect()
 }

@@ -13,7 +13,8 @@ use crate::ExploreOptions;
 use crate::failure::Group;
 use crate::profile::Profile;
 use crate::progress::Progress;
-use crate::runner::{RunOptions, RunResult, Runner};
+use crate::run_result::RunResult;
+use crate::runner::{RunOptions, Runner};
 use crate::schedule::Schedule;
 use crate::search::{FailureGroup, run_until};
 
@@ -79,10 +80,12 @@ pub async fn shrink_groups(
     deadline: Instant,
     progress: &Progress,
     interruption: &CancellationToken,
-) -> Result<Vec<ShrunkFailure>> {
+) -> Vec<ShrunkFailure> {
     // A correct app may exceed its test's timeout under a long delay, so that is only listed.
-    let is_explained =
-        |failure: &ShrunkFailure| failure.group == Group::Timeout && failure.result.schedule.has_long_delay();
+    let is_explained = |failure: &ShrunkFailure| {
+        let RunResult { schedule, excess_duration, .. } = &failure.result;
+        failure.group == Group::Timeout && schedule.has_long_delay() && excess_duration.is_zero()
+    };
     let (mut failures, mut pending): (Vec<_>, Vec<_>) =
         groups.into_iter().map(ShrunkFailure::new).partition(is_explained);
     let mut remaining_count = options.max_shrinks;
@@ -99,15 +102,16 @@ pub async fn shrink_groups(
         }
         remaining_count -= selected.len();
         progress.start_step("failures to replay and shrink", selected.len());
-        let results = run_until(deadline, interruption, async |stop| {
+        run_until(deadline, interruption, async |stop| {
             join_all(selected.iter_mut().map(async |failure| {
-                let result = Shrinker { runner, stop, failure }.shrink_failure().await;
+                if let Err(error) = (Shrinker { runner, stop, failure }).shrink_failure().await {
+                    progress.print_line(format_args!("a failure is not shrunk further: {error:#}"));
+                }
                 progress.advance_step();
-                result
             }))
             .await
-        });
-        results.await.into_iter().try_for_each(|result| result.map(drop))?;
+        })
+        .await;
         for failure in selected {
             let is_same = |other: &ShrunkFailure| {
                 other.explains(&failure) && other.result.schedule == failure.result.schedule
@@ -119,7 +123,7 @@ pub async fn shrink_groups(
         }
     }
     failures.extend(pending);
-    Ok(failures)
+    failures
 }
 
 struct Shrinker<'a> {
@@ -144,7 +148,7 @@ impl Shrinker<'_> {
         let failures = &self.failure.result.failures;
         let failure = self.failure.result.find_failure(&self.failure.group);
         let test = failure.into_iter().chain(failures).find_map(|failure| failure.test.clone());
-        self.failure.test = test.filter(|_| self.runner.can_select_test());
+        self.failure.test = test.filter(|_| self.runner.command.can_select_test());
         finish_runs!(self.replay_schedule(CONFIRMATION_COUNT));
         if self.failure.failed_replay_count == 0 && self.failure.test.take().is_some() {
             self.failure.replay_count = 0;
@@ -236,7 +240,8 @@ impl Shrinker<'_> {
     /// The machine's load and the faults' own delays must both be ruled out.
     async fn is_timeout_caused_by_app(&self) -> Result<Option<bool>> {
         let schedule = &self.failure.result.schedule;
-        if !schedule.is_mild()
+        let is_unexplained = |result: &RunResult| schedule.is_mild() || !result.excess_duration.is_zero();
+        if !is_unexplained(&self.failure.result)
             || schedule.faults.is_empty()
             || self.failure.failed_replay_count + 1 < self.failure.replay_count
         {
@@ -244,7 +249,9 @@ impl Shrinker<'_> {
         }
         let no_faults = Schedule::new(schedule.seed, []);
         let failed_runs = finish_runs!(self.find_failed_runs(vec![schedule, &no_faults], true));
-        Ok(Some(matches!(&failed_runs[..], [result] if result.schedule == *schedule)))
+        Ok(Some(
+            matches!(&failed_runs[..], [result] if result.schedule == *schedule && is_unexplained(result)),
+        ))
     }
 }
 
