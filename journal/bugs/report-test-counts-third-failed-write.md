@@ -22,4 +22,4 @@ if it fails. A first change gave every report test a `--data-dir`, so that none 
 
 **Cost:** None.
 
-**Test:** The stall itself is [a known issue](slow-fsyncs-depose-honest-leaders.md), with its own test.
+**Test:** The stall itself was [a separate bug](slow-fsyncs-depose-honest-leaders.md), with its own test.

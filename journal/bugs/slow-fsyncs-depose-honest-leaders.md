@@ -1,4 +1,4 @@
-# Slow fsyncs depose honest leaders (open)
+# Slow fsyncs depose honest leaders
 
 - **Found by:** a model, from [a report test that failed once](report-test-counts-third-failed-write.md).
 - **How it shows:** Every fsync of 4 validators takes 0.5 s. After two have crashed and restarted, the first receipt takes 5 to 21 s. Without a crash,
@@ -21,3 +21,4 @@
 
 - **Not tried:** Answering probes without blocking the voting thread, which would remove step 1. A probe's fsync is what measures `T`, so it cannot just be left out.
 - **Test:** `test_probes_on_slow_disks_depose_honest_leaders`, which is expected to fail, and depends on the phase of the probes.
+- **Closed** by [replies that wait on a timer](../leader-change-cost.md#slow-disks), which removes step 1.

@@ -12,7 +12,6 @@ SDK_ATTEMPT_TIMEOUT_S = 10
 
 
 @pytest.mark.needs("strace")
-@pytest.mark.open_bug("a recovery outlasts an attempt", is_intermittent=True)
 def test_probes_on_slow_disks_depose_honest_leaders(stack, create_network):
     """Each fsync of a log takes 0.5 s, and a recovery whose first leader commits takes under 8 s."""
     prefix = ["strace", "-f", "--seccomp-bpf", "-o", "/dev/null"]

@@ -93,6 +93,11 @@ impl Participant {
         self.replica.mark_key_shared();
     }
 
+    /// See [`Replica::record_fsync`].
+    pub fn record_fsync(&mut self, end_time: Duration, duration: Duration) {
+        self.replica.record_fsync(end_time, duration);
+    }
+
     pub fn has_behavior(&self, behavior: Behavior) -> bool {
         self.stages.contains_key(&behavior)
     }

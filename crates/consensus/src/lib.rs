@@ -32,6 +32,7 @@ mod safety;
 mod schedule;
 mod serving;
 mod signer_history;
+mod slow_disk;
 mod startup;
 mod sync;
 mod timers;

@@ -35,6 +35,7 @@ use crate::safety::Safety;
 use crate::schedule::Schedule;
 use crate::serving::ProgressPublisher;
 use crate::signer_history::SignerHistory;
+use crate::slow_disk::SlowDisk;
 use crate::startup::Startup;
 use crate::sync::BlockSync;
 use crate::timers::Timer;
@@ -72,6 +73,7 @@ pub struct Replica {
     proposer: Option<Box<Proposer>>,
     held: HeldProposal,
     proposal_delays: ProposalDelays,
+    slow_disk: SlowDisk,
     pools: Pools,
     sync: BlockSync,
     startup: Startup,
@@ -102,6 +104,7 @@ impl Replica {
             proposer: (leader == index).then(|| Box::new(Proposer::new(now.elapsed))),
             held: HeldProposal::default(),
             proposal_delays: ProposalDelays::default(),
+            slow_disk: SlowDisk::default(),
             pools: Pools {
                 batches: BatchPool::default(),
                 attestations: AttestationPool::new(committee.clone()),
@@ -178,6 +181,11 @@ impl Replica {
     /// a rollback, so the validator does not abstain for one. It counts toward `f` for the rest of the network's life.
     pub fn mark_key_shared(&mut self) {
         self.certificates.mark_key_shared();
+    }
+
+    /// Call after each fsync that had records to write. `end_time` is a `Now::elapsed`.
+    pub fn record_fsync(&mut self, end_time: Duration, duration: Duration) {
+        self.slow_disk.record_fsync(end_time, duration);
     }
 
     pub fn take_output(&mut self) -> Output {

@@ -16,6 +16,8 @@ pub(crate) enum Timer {
     ShareReserve,
     /// The leader replaces a refused proposal.
     Refusal,
+    /// The reply to a probe that a slow disk delays.
+    ProbeReply,
     SyncRequest,
     StatusResend,
     /// The validator verifies a new beacon round.

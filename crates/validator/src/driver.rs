@@ -350,15 +350,26 @@ impl Driver {
     fn finish_group_commit(&mut self) -> anyhow::Result<()> {
         let mut proposal_time = self.proposal_time.take();
         while let Some(mut envelopes) = self.group_commit.take_envelopes() {
-            match &mut self.fsync_client {
-                Some(client) => client.fsync_log(&self.validator.log)?,
-                None => self.validator.log.lock().fsync_file()?,
-            }
+            self.fsync_log()?;
             self.group_commit.update_proposal_delays(self.start_time.elapsed(), &mut envelopes);
             self.send_envelopes(envelopes);
             if let Some(delay) = proposal_time.take().map(|time| self.start_time.elapsed() - time) {
                 self.validator.vote_delays.lock().record_delay(delay);
             }
+        }
+        Ok(())
+    }
+
+    fn fsync_log(&mut self) -> anyhow::Result<()> {
+        let (log, start_time) = (&self.validator.log, self.start_time.elapsed());
+        let has_records = log.lock().count_volatile_bytes() > 0;
+        match &mut self.fsync_client {
+            Some(client) => client.fsync_log(log)?,
+            None => log.lock().fsync_file()?,
+        }
+        if has_records {
+            let end_time = self.start_time.elapsed();
+            self.participant.record_fsync(end_time, end_time - start_time);
         }
         Ok(())
     }

@@ -16,26 +16,31 @@ impl Replica {
         if producer_view < view {
             serving::send_progress(context, certificates, vec![producer.into()], None, time, effects);
         }
-        if self.startup.can_vote(certificates) {
-            let proposal_delay = self.proposal_delays.find_longest_delay(context);
-            let status = ProbeStatus {
-                is_proposal_missing: !self.pacemaker.has_proposal()
-                    && !self.proposal_delays.is_proposal_in_transit(context),
-                proposal_step: self.pacemaker.get_proposal_step(),
-                is_receiving: false,
-                proposal_delay_ms: proposal_delay.as_millis().try_into().unwrap_or(u32::MAX),
-                transfer_interval_ms: context.timing.get_transfer_interval().as_millis() as u32,
-                foreign_backlog_bytes: self.publisher.sum_foreign_backlogs(producer),
-            };
-            let signature = self.pacemaker.sign_timeout(context, certificates, effects);
-            effects.append_record(LogRecord::VotingState(certificates.get_voting_state().clone()));
-            effects.send_after_fsync(
-                [producer],
-                signature.map(|signature| Message::ProbeReply { probe_id, view, signature, status }),
-            );
-        } else {
+        if !self.startup.can_vote(certificates) {
             self.startup.hold_probe(producer, probe_id);
+        } else if !self.slow_disk.delay_probe(context.now, producer, probe_id) {
+            self.send_probe_reply(producer, probe_id);
+            self.effects.append_record(LogRecord::VotingState(self.certificates.get_voting_state().clone()));
         }
+    }
+
+    pub(super) fn send_probe_reply(&mut self, producer: ProducerId, probe_id: u64) {
+        let (context, effects, view) = (&self.context, &mut self.effects, self.context.view);
+        let proposal_delay = self.proposal_delays.find_longest_delay(context);
+        let status = ProbeStatus {
+            is_proposal_missing: !self.pacemaker.has_proposal()
+                && !self.proposal_delays.is_proposal_in_transit(context),
+            proposal_step: self.pacemaker.get_proposal_step(),
+            is_receiving: false,
+            proposal_delay_ms: proposal_delay.as_millis().try_into().unwrap_or(u32::MAX),
+            transfer_interval_ms: context.timing.get_transfer_interval().as_millis() as u32,
+            foreign_backlog_bytes: self.publisher.sum_foreign_backlogs(producer),
+        };
+        let signature = self.pacemaker.sign_timeout(context, &mut self.certificates, effects);
+        effects.send_after_fsync(
+            [producer],
+            signature.map(|signature| Message::ProbeReply { probe_id, view, signature, status }),
+        );
     }
 
     pub(super) fn reply_with_sync_info(&mut self, recipient: ValidatorIndex) {

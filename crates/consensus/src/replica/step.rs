@@ -45,6 +45,9 @@ impl Replica {
             while let Some((producer, probe_id)) = self.startup.take_held_probe() {
                 self.answer_probe(producer, probe_id, self.context.view);
             }
+            while let Some((producer, probe_id)) = self.slow_disk.take_due_probe(&mut self.effects.timers) {
+                self.send_probe_reply(producer, probe_id);
+            }
         }
         let Pools { round_checks, attestations, .. } = &mut self.pools;
         round_checks.advance_window(

@@ -55,6 +55,8 @@ pub struct Fixture {
     /// With the time of each.
     pub sent: Vec<(Duration, Envelope)>,
     pub events: Vec<Event>,
+    /// Of the log records that the replica has appended.
+    pub record_count: usize,
     /// For the last block of `build_block`.
     pub certificate: QuorumCertificate,
     committee: Arc<Committee>,
@@ -103,6 +105,7 @@ impl Fixture {
             now: START_TIME,
             sent: Vec::new(),
             events: Vec::new(),
+            record_count: 0,
             certificate: QuorumCertificate::create_genesis(&committee).into_inner(),
             committee,
             schedule,
@@ -119,7 +122,9 @@ impl Fixture {
 
     pub fn handle_input(&mut self, input: Input) {
         self.replica.handle_input(Now { elapsed: self.now, unix_ms: 0 }, input, &self.history);
-        let Output { messages, durable_messages, committed, events, .. } = self.replica.take_output();
+        let Output { messages, durable_messages, records, committed, events, .. } =
+            self.replica.take_output();
+        self.record_count += records.len();
         self.sent.extend(messages.into_iter().chain(durable_messages).map(|envelope| (self.now, envelope)));
         self.history.0.extend(committed);
         self.events.extend(events);

@@ -138,6 +138,23 @@ fn probe_gets_a_timeout_for_the_producer_alone_and_does_not_end_the_view() {
 }
 
 #[test]
+fn probe_waits_on_a_timer_instead_of_an_fsync_only_soon_after_two_slow_fsyncs() {
+    let cases = [([500, 600], 0), ([500, 600], 2_000), ([60_000, 1], 0), ([1, 60_000], 0), ([99, 99], 0)];
+    let replies = cases.map(|(fsync_times_ms, age_ms)| {
+        let mut fixture = start_voter(10, 9);
+        for time_ms in fsync_times_ms {
+            fixture.replica.record_fsync(fixture.now, Duration::from_millis(time_ms));
+        }
+        fixture.run_for(Duration::from_millis(age_ms));
+        fixture.record_count = 0;
+        fixture.deliver_probe(0, INTERVAL, None);
+        let delay = fixture.run_until(SECOND, |fixture| !fixture.list_sent("probe_reply").is_empty());
+        (delay.as_millis(), fixture.record_count)
+    });
+    assert_eq!(replies, [(500, 0), (0, 1), (0, 1), (0, 1), (0, 1)]);
+}
+
+#[test]
 fn probe_brings_a_validator_to_its_view_or_gets_a_report_of_a_later_one() {
     let mut fixture = start_voter(10, 9);
     let timeout_certificate = Some(fixture.sign_timeout_certificate(get_view(0), get_view(0)));

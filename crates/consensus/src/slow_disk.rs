@@ -1,0 +1,54 @@
+//! Keeps probes from blocking the voting thread while fsyncs are slow.
+//!
+//! A probe's reply follows an fsync, so that the producer measures what a vote takes. On a slow disk each proposal would
+//! wait behind such fsyncs. There the reply waits on a timer instead, for as long as the latest fsyncs took.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use wildgate_types::ProducerId;
+use wildgate_types::limits::MAX_WRITER_COUNT;
+
+use crate::timers::{Timer, Timers};
+
+/// A faster fsync blocks too briefly to matter, and measuring it again detects a stall of the disk.
+const MIN_SLOW_FSYNC_TIME: Duration = Duration::from_millis(100);
+/// A measurement is valid for this multiple of its duration, so probes block the thread for at most a fifth of the time.
+const LIFETIME_FACTOR: u32 = 4;
+/// Further probes are answered after an fsync.
+const MAX_DELAYED_PROBE_COUNT: usize = 4 * MAX_WRITER_COUNT;
+
+#[derive(Default)]
+pub(crate) struct SlowDisk {
+    /// Of the latest two fsyncs. Only the shorter one counts, since a single one may have spanned a pause of the process.
+    fsync_times: [Duration; 2],
+    fsync_end_time: Duration,
+    /// The time of the reply, the sender and the id of each probe.
+    delayed_probes: BTreeSet<(Duration, ProducerId, u64)>,
+}
+
+impl SlowDisk {
+    pub fn record_fsync(&mut self, end_time: Duration, duration: Duration) {
+        (self.fsync_times, self.fsync_end_time) = ([duration, self.fsync_times[0]], end_time);
+    }
+
+    /// Returns `false` if the probe is to be answered now, after an fsync.
+    pub fn delay_probe(&mut self, now: Duration, producer: ProducerId, probe_id: u64) -> bool {
+        let fsync_time = self.fsync_times[0].min(self.fsync_times[1]);
+        let is_delayed = fsync_time >= MIN_SLOW_FSYNC_TIME
+            && now < self.fsync_end_time + fsync_time * LIFETIME_FACTOR
+            && self.delayed_probes.len() < MAX_DELAYED_PROBE_COUNT;
+        if is_delayed {
+            self.delayed_probes.insert((now + fsync_time, producer, probe_id));
+        }
+        is_delayed
+    }
+
+    pub fn take_due_probe(&mut self, timers: &mut Timers) -> Option<(ProducerId, u64)> {
+        let &(time, producer, probe_id) = self.delayed_probes.first()?;
+        timers.poll_timer(Timer::ProbeReply, time).then(|| {
+            self.delayed_probes.pop_first();
+            (producer, probe_id)
+        })
+    }
+}
