@@ -5,6 +5,8 @@ use std::time::Duration;
 use wildgate_consensus::RETRANSMISSION_INTERVAL;
 use wildgate_types::{Batch, BatchHeader, Block, Message, SyncInfo, ValidatorIndex, compute_transfer_time};
 
+use crate::window::DeliveryWindow;
+
 /// A second copy of a large backlog would only queue behind the first, so it waits for this many transfer times.
 const RESEND_TRANSFER_FACTOR: f64 = 2.5;
 /// A backlog above this size is announced, so that the other producers allow for it,
@@ -12,7 +14,7 @@ const MIN_ANNOUNCED_BYTES: usize = 1 << 20;
 /// until it is below this size.
 const MAX_WITHDRAWN_BYTES: usize = MIN_ANNOUNCED_BYTES / 4;
 
-/// The leader's successor, while it has been sent every uncommitted batch.
+/// The leader's successor, while it has been sent every uncommitted batch that the leader has.
 #[derive(Clone, Copy)]
 pub(crate) struct Standby {
     pub validator: ValidatorIndex,
@@ -28,11 +30,16 @@ pub(crate) struct Delivery {
     unsent_bytes: usize,
     announced_bytes: usize,
     pub standby: Option<Standby>,
+    pub window: DeliveryWindow,
 }
 
 impl Delivery {
     pub fn record_certified_block(&mut self, block: &Block) {
         self.certified_headers = block.list_headers().cloned().collect();
+    }
+
+    pub fn is_certified(&self, batch: &Batch) -> bool {
+        self.certified_headers.contains(&batch.signed_header.header)
     }
 
     /// Call when the oldest uncommitted batch changes.
@@ -76,7 +83,7 @@ impl Delivery {
     ) -> impl Iterator<Item = Message> {
         self.restart_timer(now);
         let (certified, uncertified): (Vec<_>, _) =
-            batches.cloned().partition(|batch| self.certified_headers.contains(&batch.signed_header.header));
+            batches.cloned().partition(|batch| self.is_certified(batch));
         let first_messages =
             uncertified.into_iter().map(Message::Batch).chain([Message::SyncInfo(sync_info.clone())]);
         first_messages.chain(certified.into_iter().map(Message::Batch))

@@ -31,6 +31,7 @@ mod share;
 mod stream;
 mod transfer;
 mod transfer_notice;
+mod window;
 
 pub use base_timeout::MIN_BASE_TIMEOUT;
 pub use congestion::Congestion;

@@ -154,6 +154,7 @@ impl<Reply> Producer<Reply> {
         if let ProducerPhase::Superseded { generation } = self.stream.get_phase() {
             queue.lock_queue().close_queue(WriteError::Superseded { generation });
         }
+        self.deliver_batches(now);
         while self.stream.is_window_open()
             && let Some((writes, queue_time)) = self.batcher.take_sealed_writes()
         {
@@ -166,6 +167,7 @@ impl<Reply> Producer<Reply> {
             self.broadcast_message(notice);
         }
         self.advance_monitor(now);
+        self.deliver_batches(now);
         self.update_transfer_notice(now);
         self.update_standby(now);
         let conditions = self.stream.is_window_open().then(|| SealConditions {
@@ -342,7 +344,7 @@ impl<Reply> Producer<Reply> {
             self.monitor.start_turn(now.elapsed, view, leader, delivery_time);
             self.batcher.record_progress();
             self.poller.record_progress(now.elapsed);
-            self.stream.record_handover();
+            self.start_delivery(view, standby.is_some());
             self.announce_transfer(now, leader);
             self.send_handover(now, standby.is_some());
             self.output.events.push(ChainEvent::ViewEntered { view, leader });
@@ -393,11 +395,8 @@ impl<Reply> Producer<Reply> {
             self.counters.beacon_entries_submitted += header.beacon_entries.len() as u64;
             header.forced_outcomes.extend(forced_outcomes.into_iter().chain(draws.instructions));
         };
-        let batch = self.stream.sign_batch(start_time, sealed, complete_header, attachment).batch.clone();
-        let standby = self.delivery.standby.map(|standby| standby.validator);
-        let recipients = self.light_client.get_leader().into_iter().chain(standby);
-        let recipients = recipients.map(Peer::Validator).collect();
-        self.output.messages.push(Envelope { recipients, message: Message::Batch(batch) });
+        self.stream.sign_batch(start_time, sealed, complete_header, attachment);
+        self.deliver_batches(now);
     }
 
     /// No leader is known, and so none has a deadline, while the blocks that determine it are missing.

@@ -39,7 +39,11 @@ impl HeaderSigner {
 pub(crate) struct InFlightBatch<Attachment> {
     pub batch: Batch,
     pub pending: PendingBatch,
+    /// Whether the current leader has been sent it. Such batches precede the others.
+    pub is_delivered: bool,
     pub encoded_bytes: usize,
+    /// See `BatchHeader::compute_weighted_size`.
+    pub weighted_bytes: usize,
     hash: Digest,
     attachment: Attachment,
 }
@@ -152,23 +156,50 @@ impl<Attachment> BatchStream<Attachment> {
 
     /// See `BatchHeader::compute_weighted_size`.
     pub fn sum_in_flight_bytes(&self) -> usize {
-        self.in_flight.iter().map(|sent| sent.get_header().compute_weighted_size(&self.committee)).sum()
+        self.in_flight.iter().map(|sent| sent.weighted_bytes).sum()
     }
 
     pub fn get_oldest(&self) -> Option<PendingBatch> {
         self.in_flight.front().map(|oldest| oldest.pending)
     }
 
-    /// A new leader receives all in-flight batches at once.
-    pub fn record_handover(&mut self) {
-        let backlog_bytes = self.sum_in_flight_bytes();
+    pub fn list_delivered(&self) -> impl Iterator<Item = &InFlightBatch<Attachment>> {
+        self.in_flight.iter().take_while(|sent| sent.is_delivered)
+    }
+
+    /// A new leader receives the batches that start within `window_bytes` at once. Only those within `first_bytes` count
+    /// as delivered, and the rest are left to `deliver_batches`.
+    pub fn record_handover(&mut self, first_bytes: usize, window_bytes: usize) {
+        let (mut offset, mut backlog_bytes) = (0, 0);
+        for sent in &mut self.in_flight {
+            sent.is_delivered = offset < first_bytes;
+            if offset < first_bytes.max(window_bytes) {
+                backlog_bytes += sent.weighted_bytes;
+            }
+            offset += sent.weighted_bytes;
+        }
         self.in_flight.iter_mut().for_each(|sent| sent.pending.backlog_bytes = backlog_bytes);
+    }
+
+    /// Returns the further batches that start within `window_bytes`. Their time starts no earlier than `start_time`.
+    pub fn deliver_batches(&mut self, window_bytes: usize, start_time: Duration) -> Vec<Batch> {
+        let (mut batches, mut offset) = (Vec::new(), 0);
+        for sent in &mut self.in_flight {
+            let is_within_window = offset < window_bytes;
+            offset += sent.weighted_bytes;
+            if is_within_window && !std::mem::replace(&mut sent.is_delivered, true) {
+                sent.pending.start_time = sent.pending.start_time.max(start_time);
+                sent.pending.backlog_bytes = sent.pending.backlog_bytes.max(offset);
+                batches.push(sent.batch.clone());
+            }
+        }
+        batches
     }
 
     /// Raises the start time of each batch after the oldest that is among the last `unsent_bytes` for the leader, since its wait
     /// for the uplink is not the leader's. Returns the unsent bytes of the oldest batch.
     pub fn postpone_unsent_batches(&mut self, mut unsent_bytes: usize, start_time: Duration) -> usize {
-        for sent in self.in_flight.iter_mut().skip(1).rev() {
+        for sent in self.in_flight.iter_mut().skip(1).rev().filter(|sent| sent.is_delivered) {
             if unsent_bytes > 0 {
                 sent.pending.start_time = sent.pending.start_time.max(start_time);
             }
@@ -177,9 +208,10 @@ impl<Attachment> BatchStream<Attachment> {
         unsent_bytes
     }
 
-    /// Whether a leader will accept one more batch.
+    /// Whether a leader will accept one more batch. While an earlier one waits, requests collect into full batches.
     pub fn is_window_open(&self) -> bool {
         self.is_extendable()
+            && self.in_flight.back().is_none_or(|newest| newest.is_delivered)
             && self.in_flight.len() < MAX_IN_FLIGHT_BATCH_COUNT
             && self.sum_in_flight_bytes() < MAX_IN_FLIGHT_PAYLOAD_BYTES
     }
@@ -191,7 +223,7 @@ impl<Attachment> BatchStream<Attachment> {
         sealed: SealedPayload,
         complete_header: impl FnOnce(&mut BatchHeader),
         attachment: Attachment,
-    ) -> &InFlightBatch<Attachment> {
+    ) {
         if self.is_fence_due() {
             if self.is_fenced {
                 self.start_generation(self.next_number.generation);
@@ -210,16 +242,15 @@ impl<Attachment> BatchStream<Attachment> {
             shards: sealed.shards.into_shards(),
             writer_macs: self.signer.mac_keys.iter().map(|key| key.compute_mac(&hash, &signature)).collect(),
         };
-        let backlog_bytes =
-            self.sum_in_flight_bytes() + batch.signed_header.header.compute_weighted_size(&self.committee);
         self.in_flight.push_back(InFlightBatch {
             encoded_bytes: borsh::object_length(&batch).expect("no collection has 2^32 elements"),
+            weighted_bytes: batch.signed_header.header.compute_weighted_size(&self.committee),
             batch,
-            pending: PendingBatch { start_time, backlog_bytes },
+            pending: PendingBatch { start_time, backlog_bytes: 0 },
+            is_delivered: false,
             hash,
             attachment,
         });
-        &self.in_flight[self.in_flight.len() - 1]
     }
 
     /// Takes every committed header, in order. Returns the attachment if the batch is from this stream.
@@ -266,7 +297,8 @@ mod tests {
     fn sign_header(stream: &mut BatchStream<u32>, payload_size: u32) -> BatchHeader {
         let mut sealed = wildgate_payload::seal_batch(&stream.committee, &[]).unwrap();
         sealed.payload = vec![0; payload_size as usize].into();
-        stream.sign_batch(Duration::ZERO, sealed, |_| {}, payload_size).get_header().clone()
+        stream.sign_batch(Duration::ZERO, sealed, |_| {}, payload_size);
+        stream.deliver_batches(usize::MAX, Duration::ZERO).remove(0).signed_header.header
     }
 
     fn create_active_stream() -> (BatchStream<u32>, BatchHeader) {

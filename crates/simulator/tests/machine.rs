@@ -75,9 +75,7 @@ fn receipts_continue_on_a_busy_core() {
     check_receipts_on_busy_core(10_000);
 }
 
-/// A known issue: the producer deposes one honest leader after another.
 #[test]
-#[should_panic(expected = "no receipt for over 5 s")]
 fn receipts_continue_on_a_busy_core_above_its_capacity() {
     check_receipts_on_busy_core(20_000);
 }

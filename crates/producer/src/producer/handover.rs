@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use wildgate_consensus::{Envelope, Now};
-use wildgate_types::{Message, Peer, ValidatorIndex};
+use wildgate_types::{Message, Peer, ValidatorIndex, View};
 
 use super::Producer;
 use crate::delivery::Standby;
 use crate::transfer::UPLOAD_IDLE_TIMEOUT;
+use crate::window::FIRST_BLOCK_BYTES;
 
 impl<Reply> Producer<Reply> {
     /// Call before `handle_timer`, and after sending batches.
@@ -22,6 +23,32 @@ impl<Reply> Producer<Reply> {
         let oldest_bytes = self.stream.postpone_unsent_batches(unsent_bytes, start_time);
         self.delivery.record_unsent_bytes(now.elapsed, unsent_bytes);
         self.monitor.transfer.record_unsent_bytes(now.elapsed, oldest_bytes);
+    }
+
+    /// Selects the batches for the first block of `view`. With `has_batches`, its leader has been the standby.
+    pub(super) fn start_delivery(&mut self, view: View, has_batches: bool) {
+        if view.attempt > 0 {
+            self.delivery.window.record_failed_turn();
+        }
+        let delivered = self.stream.list_delivered();
+        let first_bytes = if has_batches {
+            delivered.map(|sent| sent.weighted_bytes).sum()
+        } else {
+            let certified = delivered.filter(|sent| self.delivery.is_certified(&sent.batch));
+            certified.map(|sent| sent.weighted_bytes).sum::<usize>() + FIRST_BLOCK_BYTES
+        };
+        self.stream.record_handover(first_bytes, self.delivery.window.get_byte_count());
+    }
+
+    /// Sends the leader and the standby the batches that the window now admits.
+    pub(super) fn deliver_batches(&mut self, now: Now) {
+        let start_time = now.elapsed.saturating_sub(self.monitor.get_block_interval());
+        for batch in self.stream.deliver_batches(self.delivery.window.get_byte_count(), start_time) {
+            let standby = self.delivery.standby.map(|standby| standby.validator);
+            let recipients = self.light_client.get_leader().into_iter().chain(standby);
+            let recipients = recipients.map(Peer::Validator).collect();
+            self.output.messages.push(Envelope { recipients, message: Message::Batch(batch) });
+        }
     }
 
     /// Before a handover that may take long: the validators must allow for it, and the leader must start its view meanwhile.
@@ -63,7 +90,7 @@ impl<Reply> Producer<Reply> {
         self.output.former_leaders.extend(self.delivery.standby.map(|standby| standby.validator));
         self.delivery.standby = successor.map(|validator| Standby { validator, start_time: now.elapsed });
         if let Some(successor) = successor {
-            self.output.messages.extend(self.stream.list_in_flight().map(|sent| Envelope {
+            self.output.messages.extend(self.stream.list_delivered().map(|sent| Envelope {
                 recipients: vec![Peer::Validator(successor)],
                 message: Message::Batch(sent.batch.clone()),
             }));
@@ -77,7 +104,7 @@ impl<Reply> Producer<Reply> {
     /// With `has_batches`, the leader has received them as the standby.
     pub(super) fn send_handover(&mut self, now: Now, has_batches: bool) {
         let recipients: Vec<_> = self.light_client.get_leader().into_iter().map(Peer::Validator).collect();
-        let batches = self.stream.list_in_flight().filter(|_| !has_batches).map(|sent| &sent.batch);
+        let batches = self.stream.list_delivered().filter(|_| !has_batches).map(|sent| &sent.batch);
         for message in self.delivery.build_handover(now.elapsed, batches, self.light_client.get_sync_info()) {
             self.counters.batches_resent += u64::from(matches!(message, Message::Batch(_)));
             self.output.messages.push(Envelope { recipients: recipients.clone(), message });

@@ -86,12 +86,14 @@ impl<Reply> Producer<Reply> {
         self.monitor.record_commit_proof(segment.proof.certificate.vote.rank);
         segment.blocks.drain(..segment.blocks.len() - new_count);
         let (oldest, previous_count) = (self.stream.get_oldest(), self.stream.list_in_flight().count());
+        let previous_bytes = self.stream.sum_in_flight_bytes();
         let payloads = segment.blocks.iter().map(|block| self.apply_block(block)).collect();
         // An earlier process's batch can void this one's fence, and says nothing about the present leader.
         let has_own_commit = self.stream.list_in_flight().count() < previous_count
             && self.stream.get_phase() != ProducerPhase::Fencing;
         if let Some(oldest) = oldest.filter(|_| has_own_commit) {
             self.monitor.record_commit(now.elapsed, oldest);
+            self.delivery.window.record_commit(previous_bytes - self.stream.sum_in_flight_bytes());
             self.batcher.record_progress();
             self.delivery.restart_timer(now.elapsed);
         }

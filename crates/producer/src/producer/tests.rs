@@ -11,6 +11,7 @@ use crate::WriteQueue;
 
 mod deadlines;
 mod transfers;
+mod windows;
 
 const SEED: u64 = 1;
 /// After the Unix time of the tests, so that no round is due.

@@ -1,0 +1,5 @@
+# Cheaper changes of leader
+
+## Overload
+
+## Slow disks
