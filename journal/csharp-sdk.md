@@ -27,7 +27,7 @@ followed them in 2.4 s. Nothing is optimized.
 
 ## The cases
 
-`tests/conformance` has 57 cases in TOML, one mock, and a driver for each SDK. Rust skips the 3 about iterating over pages.
+`tests/conformance` has 57 cases in TOML, one mock, and a driver for each SDK. Rust skips those about iterating over pages.
 
 | Option | Result |
 |---|---|

@@ -61,3 +61,25 @@ Two things were wrong, and were changed afterwards without repeating the series:
   three other schedules if its first does not fail every time.
 - Three searches also reported `abandoned_write`, with two or three faults, and spent their time limit on it. A test that fails abandons its open
   requests, so that finding now counts only if the command passes.
+
+## What a review changed
+
+A second reader compared the schedules with the faults that exist, and with the defects that each could hide.
+
+| Gap | Why it mattered | Change |
+|---|---|---|
+| `once_per_kind` delayed every kind alike, and `per_key` every key | If a bet and its draw are both held for 300 ms, neither overtakes the other. | Holds of one kind, and of one write among all keys |
+| No stream ended before its first event | A consumer then has no `Last-Event-ID`, and may resume at the head. | `after_events = 0` |
+| The events of a stream were estimated from the writes on one key | A stream without a key filter has those of all keys. | The profile counts records, and knows the streams' filters. |
+| Three crashes, 12 indexes, and long delays on three writes of a kind | The other requests were never tried. | Up to 32 indexes, in an order whose every prefix is spread evenly |
+| The liar was a seeded one of 4 validators, and the operator was always 0 | It was usually not the one that the app reads. | The nodes that the trace shows, each in turn, also crashed or cut off |
+| No outage, no repeated refusal of a read | Retry limits on reads and on refused connections were not reached. | Outages and refusals as long as the long delays |
+| A timeout under a long delay never counted | A service that gives up after its own timeout usually shows only as a test that waits in vain. | It counts if the run outlasts twice the delay, a backoff and 1.5 times the run without faults, also alone. |
+| A run without a report ended the search with an error | All results were lost. | That run is skipped, with a message. |
+| Tests that need a periodic beacon failed at the first run | They pass under `wildgate run`. | The first run is repeated with that beacon. |
+| A search without a failure left 40% of its time unused | On two saturated cores it had run 33 of the card game's 114 schedules, and 59 of the C# example's 236. Both passed. | It continues to 80%. |
+
+The default of `--long-delay` stays 12 s. A longer one reaches more leases, but also the retry limits of correct apps, whose failure no message tells from a defect.
+
+`app-suite` now adds three faults that its seed chooses. The first version could also truncate a response. That was removed, because a suite that passed under
+the preset would then fail for some seeds only, on a kind of response that it had never met. `explore` has those faults.

@@ -44,8 +44,8 @@ use crate::test_command::TestCommand;
 const DEFAULT_TIME_LIMIT: Duration = Duration::from_secs(290);
 /// A slow suite gets the time of this many runs, if that is more.
 const MIN_DEFAULT_RUN_COUNT: u32 = 12;
-/// The part of the time limit after which the search ends. The rest is for shrinking.
-const SEARCH_SHARE: f64 = 0.6;
+/// The parts of the time limit after which the search ends, with and without a failure. The rest is for shrinking.
+const SEARCH_SHARES: [f64; 2] = [0.6, 0.8];
 
 /// Ends early, with what it has found, once `interruption` is cancelled. It leaves no process.
 #[inline(never)]
@@ -77,8 +77,8 @@ async fn run_steps(
         options.time_limit.unwrap_or(DEFAULT_TIME_LIMIT.max(MIN_DEFAULT_RUN_COUNT * baseline.duration));
     let schedules = list_schedules(options, &runner.scenario, &runner.profile);
     let schedule_count = schedules.len();
-    let search_end = start_time + time_limit.mul_f64(SEARCH_SHARE);
-    let mut results = search::run_schedules(&runner, schedules, search_end, &progress, interruption).await;
+    let deadlines = SEARCH_SHARES.map(|share| start_time + time_limit.mul_f64(share));
+    let mut results = search::run_schedules(&runner, schedules, deadlines, &progress, interruption).await;
     let searched_count = results.len();
     results.insert(0, baseline);
     let groups = search::group_failures(results);

@@ -33,6 +33,11 @@ pub struct RunResult {
 }
 
 impl RunResult {
+    /// A correct app may exceed its test's timeout under a long delay.
+    pub fn is_timeout_explained(&self) -> bool {
+        self.schedule.has_long_delay() && self.excess_duration.is_zero()
+    }
+
     pub fn find_failure(&self, group: &Group) -> Option<&Failure> {
         self.failures.iter().find(|failure| failure.group == *group)
     }

@@ -40,10 +40,11 @@ pub async fn run_until<T>(
 }
 
 /// Starts the schedules in their order. Returns the runs that have ended by `deadline`, without those that could not run.
+/// From `early_deadline` on, it ends as soon as there is a failure to shrink.
 pub async fn run_schedules(
     runner: &Runner,
     schedules: Vec<Schedule>,
-    deadline: Instant,
+    [early_deadline, deadline]: [Instant; 2],
     progress: &Progress,
     interruption: &CancellationToken,
 ) -> Vec<RunResult> {
@@ -53,12 +54,22 @@ pub async fn run_schedules(
             schedules.iter().map(|schedule| runner.run_schedule(schedule, RunOptions::default(), stop));
         let (mut runs, mut results) = (FuturesUnordered::from_iter(runs), Vec::new());
         let mut seen_groups = BTreeSet::new();
-        while let Some(result) = runs.next().await {
+        let mut has_failure = false;
+        loop {
+            let result = tokio::select! {
+                result = runs.next() => result,
+                () = tokio::time::sleep_until(early_deadline), if has_failure && !stop.is_cancelled() => {
+                    stop.cancel();
+                    continue;
+                }
+            };
+            let Some(result) = result else { break };
             // One failed launch, as on an overloaded machine, must not discard the other results.
             let result =
                 result.inspect_err(|error| progress.print_line(format_args!("a run was skipped: {error:#}")));
             let Ok(Some(result)) = result else { continue };
             for failure in &result.failures {
+                has_failure |= failure.group != Group::Timeout || !result.is_timeout_explained();
                 if seen_groups.insert(failure.group.clone()) {
                     progress.print_line(format_args!("a run failed: {}", failure.message));
                 }

@@ -81,11 +81,8 @@ pub async fn shrink_groups(
     progress: &Progress,
     interruption: &CancellationToken,
 ) -> Vec<ShrunkFailure> {
-    // A correct app may exceed its test's timeout under a long delay, so that is only listed.
-    let is_explained = |failure: &ShrunkFailure| {
-        let RunResult { schedule, excess_duration, .. } = &failure.result;
-        failure.group == Group::Timeout && schedule.has_long_delay() && excess_duration.is_zero()
-    };
+    let is_explained =
+        |failure: &ShrunkFailure| failure.group == Group::Timeout && failure.result.is_timeout_explained();
     let (mut failures, mut pending): (Vec<_>, Vec<_>) =
         groups.into_iter().map(ShrunkFailure::new).partition(is_explained);
     let mut remaining_count = options.max_shrinks;

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use axum::body::Bytes;
 use axum::response::Response;
+use futures::{StreamExt, TryStreamExt, stream};
 use wildgate_api::Problem;
 use wildgate_types::Position;
 
@@ -18,6 +19,8 @@ use crate::shared_scan::find_candidate;
 
 /// A scan that has loaded this many batches without a match returns its permit to the scheduler.
 const MAX_MISS_COUNT: usize = 16;
+/// A validator fetches each batch from other nodes, and these fetches overlap.
+const MAX_CONCURRENT_LOAD_COUNT: usize = 6;
 
 /// Starts at `scan.position`, or at the last record if that is lower. The page is empty only at the start of the log.
 pub(crate) async fn read_descending_page(reader: ReadState, scan: Scan) -> Result<Response, Problem> {
@@ -52,8 +55,11 @@ impl DescendingScan {
         let (mut window_length, mut miss_count) = (1_u64, 0);
         'page: while self.end_position.0 > 0 {
             let window = Position(self.end_position.0.saturating_sub(window_length))..self.end_position;
-            for position in self.list_candidates(&reader, window.clone()).await?.into_iter().rev() {
-                let batch = reader.load_batch_at(position).await?;
+            let candidates = self.list_candidates(&reader, window.clone()).await?;
+            let loads =
+                stream::iter(candidates.into_iter().rev()).map(|position| reader.load_batch_at(position));
+            let mut batches = loads.buffered(MAX_CONCURRENT_LOAD_COUNT.min(self.scan.limit));
+            while let Some(batch) = batches.try_next().await? {
                 let end_index = batch.find_index(self.end_position);
                 let matches =
                     batch.list_matches(batch.first_position, self.scan.format.kind, &self.scan.filter);
