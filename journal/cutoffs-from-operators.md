@@ -126,9 +126,20 @@ The causes below follow from the times of the draws and the faults.
 | 3 | The holder of the write lease crashed with the draw in flight, and returned after the round was due. The other gateway had given the receipt 0.7 to 1.4 s before the due time. |
 | 2, on demand | Probably `allow_late` on a closed round that the reader never read. The runs did not record the closures. |
 
-The takeover of the lease does not include the former holder's draws without a cutoff. In one run such a draw was ready 21 rounds after the crash. A new holder could ask about them at once,
-with its own commit times, which would also clear the three flags above. That is not built: it widens the [window](late-flag.md#what-no-design-removes) in which two writers state a cutoff for one draw,
-and `cutoff_invariant.rs` has no lease yet.
+At first the takeover of the lease did not include the former holder's draws without a cutoff. In one run such a draw was ready 21 rounds after the crash. The new holder now asks about them at once,
+with its own commit times, which also clears the three flags above. The chain's rules are unchanged, since any writer's header could state another's cutoff already.
+
+| Whose draws the holder takes over | Assessment |
+|---|---|
+| Those of every other writer | A running embedded client would always share the [window](late-flag.md#what-no-design-removes) in which two writers state a cutoff. |
+| Those of the holder that the ledger names | The ledger would need a new field, for a case that needs no agreement. |
+| **Those of each writer that this process has seen as the holder** | Chosen. A process that has missed a whole tenure waits 20 rounds for its draws, as before. |
+
+That window now also opens for a holder that has seen the commit, reaches no two operators until 2 s after the takeover, and returns before the new holder's header is committed. Both flags are true in it.
+`cutoff_invariant.rs` moves the lease at random under all faults, and requires that a holder which misses its commit makes no timely draw late.
+
+A second revocation appended the discarded cutoffs behind those that the first had left, and a fence, which can be replaced, could carry one. A cutoff covers all earlier draws, so either could give a draw
+a later block's cutoff, which may be lower. They are now prepended, and no fence carries one.
 
 Twelve mutations of `signing_log.rs` and `cutoff_vote.rs` each failed a test. The seeded tests caught all but an answer before the commit's write, which two scripted tests caught.
 

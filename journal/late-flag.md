@@ -105,7 +105,7 @@ So in some run both flags are still possible when the value is public. The desig
 | Two honest operators have the reading | Fixed. So it is with one, if it answers the successor within 2 s of the others. |
 | No operator has it, and the gateway's file is lost | Fixed: late if the round is due by the successor's reading. That is the safe answer. |
 | Only a hostile or an unreachable operator has it | That operator's reply decides. The gateway sends to all three in one step, so this takes a loss between those sends, or a partition. |
-| The gateway is cut off from two operators for 20 rounds, and returns while another's takeover is uncommitted | The order of the two headers decides. |
+| The gateway is cut off from two operators for 20 rounds, or until it has lost the write lease, and returns while another's takeover is uncommitted | The order of the two headers decides. |
 
 Either flag is true in the last two rows, and the outcome is the same: a draw is timely only on a signed reading from before its round.
 

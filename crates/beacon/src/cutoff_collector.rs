@@ -66,7 +66,7 @@ impl UncoveredDraws {
         is_new
     }
 
-    /// Another writer's draws get votes only once they are abandoned at `takeover_round`.
+    /// With `takeover_round`, only the draws that are abandoned at that round get votes.
     fn open_votes(&mut self, batches: &UncoveredBatches, takeover_round: Option<Round>) {
         let last_height = self.votes.keys().next_back().copied().unwrap_or(self.stated_height);
         let mut batches = batches.list_from(last_height.get_next()).peekable();
@@ -105,6 +105,9 @@ pub struct CutoffCollector {
     producer: ProducerId,
     /// Has each writer with uncovered draws, since this one takes over those of a silent writer.
     draws: BTreeMap<ProducerId, UncoveredDraws>,
+    lease_holder: Option<ProducerId>,
+    /// Each writer that this process has seen holding the write lease. Such a writer saves draws only as the holder.
+    known_holders: BTreeSet<ProducerId>,
     /// Those of this writer's earlier process, and the time to which their ages refer.
     restored_times: Option<(Duration, Vec<CommitTime>)>,
     /// The ledger's height and the clock's round at the last update; `None` if `draws` need one anyway.
@@ -120,6 +123,8 @@ impl CutoffCollector {
         Self {
             producer,
             draws: BTreeMap::new(),
+            lease_holder: None,
+            known_holders: BTreeSet::new(),
             restored_times: Some((now, commit_times)),
             last_update: None,
             now,
@@ -135,6 +140,14 @@ impl CutoffCollector {
         let batch_rounds = &mut self.draws.entry(self.producer).or_default().batch_rounds;
         if batch_rounds.len() < MAX_OWN_BATCH_COUNT {
             batch_rounds.insert(first_position, convert_to_ranges(rounds));
+        }
+    }
+
+    /// Call it before `poll_requests`. The holder takes over the draws of the former holders at once.
+    pub fn set_lease_holder(&mut self, holder: Option<ProducerId>) {
+        if std::mem::replace(&mut self.lease_holder, holder) != holder {
+            self.known_holders.extend(holder);
+            self.last_update = None;
         }
     }
 
@@ -183,7 +196,9 @@ impl CutoffCollector {
                 draws.commit_times.restore_times(reference_time, commits, batches);
             }
             if is_active {
-                draws.open_votes(batches, (!is_own).then_some(clock_round));
+                let is_inherited =
+                    self.lease_holder == Some(self.producer) && self.known_holders.contains(&producer);
+                draws.open_votes(batches, (!is_own && !is_inherited).then_some(clock_round));
             }
         }
     }

@@ -138,6 +138,8 @@ impl<Reply> Producer<Reply> {
     /// Takes the batches that are due from `queue`, and returns all effects since the last call.
     pub fn poll_output(&mut self, now: Now, queue: &mut impl QueueAccess<Reply>) -> ProducerOutput<Reply> {
         let (ledger, phase) = (self.light_client.get_chain().get_ledger(), self.stream.get_phase());
+        let holder = self.light_client.get_chain().find_lease_holder();
+        self.beacon.cutoffs.set_lease_holder(holder.map(|(holder, _)| holder));
         self.beacon.request_cutoffs(now, ledger, phase == ProducerPhase::Active, &mut self.output.messages);
         // Another writer may already have done what an empty batch would.
         if self.compute_empty_batch_delay(now) == Some(Duration::ZERO) {

@@ -98,8 +98,9 @@ impl BeaconSubmitter {
     pub fn discard_headers(&mut self, ledger: &BeaconLedger, headers: Vec<BatchHeader>) {
         let has_cutoff =
             |notice: &DrawNotice| matches!(notice, DrawNotice::Cutoffs(list) if !list.is_empty());
-        self.revoked_notices
-            .extend(headers.into_iter().filter_map(|header| header.notice).filter(has_cutoff));
+        // A cutoff also covers all earlier draws, so these precede the notices that no header has taken yet.
+        let notices = headers.into_iter().filter_map(|header| header.notice).filter(has_cutoff);
+        notices.rev().for_each(|notice| self.revoked_notices.push_front(notice));
         self.entries.resubmit_entries();
         self.clock.limit_round(ledger.get_clock_round());
     }
@@ -247,11 +248,12 @@ impl BeaconSubmitter {
             let is_needed = reservation.taken_round > closed_round || reservation.grace_ms > 0;
             return is_needed.then_some(DrawNotice::Reservation(reservation));
         }
-        if let Some(notice) = self.revoked_notices.pop_front() {
+        // A fence is replaced if an earlier process's is committed first.
+        let is_fence = header.number.sequence == 0;
+        if let Some(notice) = self.revoked_notices.pop_front_if(|_| !is_fence) {
             return Some(notice);
         }
-        // A fence is replaced if an earlier process's is committed first.
-        let cutoffs = if header.number.sequence == 0 { Vec::new() } else { self.cutoffs.take_cutoffs() };
+        let cutoffs = if is_fence { Vec::new() } else { self.cutoffs.take_cutoffs() };
         ledger.has_uncovered_draw().then_some(DrawNotice::Cutoffs(cutoffs))
     }
 
@@ -327,7 +329,7 @@ impl BeaconSubmitter {
 
 #[cfg(test)]
 mod tests {
-    use wildgate_types::{Digest, Parameters, generate_genesis};
+    use wildgate_types::{BatchNumber, Cutoff, Digest, Height, Parameters, WriterClock, generate_genesis};
 
     use super::*;
 
@@ -366,6 +368,25 @@ mod tests {
         let requests =
             [3_500, 3_750, 4_000, 4_250].map(|unix_ms| list_requests(&mut submitter, &ledger, unix_ms));
         assert_eq!(requests, [vec![1], vec![2], vec![], vec![2]]);
+    }
+
+    #[test]
+    fn repeats_revoked_cutoffs_in_their_order_after_each_revocation() {
+        let (mut submitter, ledger) = create_submitter();
+        let notices = [1, 2, 3].map(|height| {
+            let clock = WriterClock { round: Round(9 - height), verified_height: Height(height) };
+            Some(DrawNotice::Cutoffs(vec![Cutoff { producer: ProducerId(0), clock }]))
+        });
+        let create_header = |notice| BatchHeader { notice, ..BatchHeader::default() };
+        let take_notice = |submitter: &mut BeaconSubmitter, sequence| {
+            let number = BatchNumber { generation: 1, sequence };
+            submitter.take_notice(&ledger, &BatchHeader { number, ..BatchHeader::default() })
+        };
+        submitter.discard_headers(&ledger, notices.clone().map(create_header).into());
+        let headers = [1, 2].map(|sequence| create_header(take_notice(&mut submitter, sequence)));
+        submitter.discard_headers(&ledger, headers.into());
+        assert_eq!(take_notice(&mut submitter, 0), None, "a fence may be replaced");
+        assert_eq!([1, 2, 3].map(|sequence| take_notice(&mut submitter, sequence)), notices);
     }
 
     #[test]

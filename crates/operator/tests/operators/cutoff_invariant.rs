@@ -4,7 +4,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use wildgate_node::BeaconFaults;
 use wildgate_operator::LogEntry;
-use wildgate_types::Round;
+use wildgate_types::{ProducerId, Round};
 
 use crate::draw_network::{ALL_OPERATORS, DrawNetwork, Failure, PERIOD_MS, SavedDraw};
 use crate::faults::{build_drift, build_stall};
@@ -27,6 +27,9 @@ enum Action {
     PauseWriter,
     ResumeWriter,
     ChangeDelays,
+    TakeLease,
+    /// The holder crashes before it sees the commit of its draw, and the other writer takes the lease.
+    FailHolder,
 }
 
 use Action::*;
@@ -111,6 +114,20 @@ impl RandomRun {
             StopWriter(failure) => network.stop_writer(writer, failure),
             PauseWriter => network.writers[writer].machine.is_paused = true,
             ResumeWriter => resume_writer(network, writer),
+            TakeLease => network.lease_holder = Some(ProducerId(writer as u16)),
+            FailHolder => {
+                (0..2).for_each(|index| resume_writer(network, index));
+                network.lease_holder = Some(ProducerId(writer as u16));
+                network.run_for(100);
+                network.stop_writer(writer, Failure::Crash);
+                let draw = network.save_draws(writer, &rounds[..1])[0];
+                let lead_ms = ((draw.round.0 - 1) * PERIOD_MS) as i64 - network.time_ms as i64;
+                self.draws.push((draw, lead_ms, true));
+                network.run_for(700);
+                network.lease_holder = Some(ProducerId(1 - writer as u16));
+                network.run_for(count as u64 * 2_000);
+                network.start_writer(writer);
+            }
             ChangeDelays => {
                 let mut select_limit_ms = || *[20, 200, 3_000].choose(&mut network.generator).unwrap();
                 (network.max_delay_ms, network.max_write_ms) = (select_limit_ms(), select_limit_ms());
@@ -190,6 +207,19 @@ fn a_draw_on_a_known_value_is_late_with_a_hostile_operator_and_clocks_within_the
             node.machine.clock_offset_ms = network.generator.random_range(-500..=500);
         }
     });
+}
+
+#[test]
+fn a_draw_on_a_known_value_is_late_under_all_faults_and_takeovers_of_the_lease() {
+    run_seeds(
+        &[OUTAGE_ACTIONS, LOSS_ACTIONS, EARLY_ROUND_ACTIONS, &[TakeLease, TakeLease, FailHolder]],
+        |_| {},
+    );
+}
+
+#[test]
+fn no_timely_draw_is_late_because_the_holder_of_the_lease_has_missed_its_commit() {
+    assert_eq!(run_seeds(&[&[TakeLease, FailHolder]], |_| {}).timely_and_late, 0);
 }
 
 #[test]

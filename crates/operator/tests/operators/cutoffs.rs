@@ -4,7 +4,7 @@ use wildgate_beacon::{CLOCK_MARGIN_MS, LOWER_ANSWER_TIMEOUT, TAKEOVER_ROUND_COUN
 use wildgate_node::BeaconFaults;
 use wildgate_operator::{LogEntry, RESERVATION_LEAD_MS};
 use wildgate_types::limits::MAX_CUTOFF_QUERY_COUNT;
-use wildgate_types::{ByteArray, Round};
+use wildgate_types::{ByteArray, ProducerId, Round};
 
 use crate::draw_network::{ALL_OPERATORS, DrawNetwork, Failure, PERIOD_MS};
 use crate::faults::build_drift;
@@ -264,6 +264,21 @@ fn another_writer_takes_over_only_old_draws_and_uses_its_own_commit_times() {
     assert!(network.cutoffs.is_empty());
     network.wait_for_cutoffs();
     assert!(!network.is_late(draw));
+}
+
+#[test]
+fn the_holder_of_the_lease_takes_over_at_once_only_the_draws_of_a_former_holder() {
+    for was_holder in [true, false] {
+        let mut network = DrawNetwork::new(1);
+        network.lease_holder = was_holder.then_some(ProducerId(0));
+        network.stop_writer(0, Failure::Crash);
+        let draw = network.save_draw(4);
+        network.run_for(1_000);
+        assert!(network.cutoffs.is_empty());
+        network.lease_holder = Some(ProducerId(1));
+        assert_eq!(network.wait_for_cutoffs() < LOWER_ANSWER_TIMEOUT.as_millis() as u64 + 500, was_holder);
+        assert!(!network.is_late(draw));
+    }
 }
 
 #[test]

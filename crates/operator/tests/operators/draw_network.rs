@@ -166,6 +166,7 @@ pub struct DrawNetwork {
     pub max_write_ms: u64,
     pub operators: [OperatorNode; 3],
     pub writers: [WriterNode; 2],
+    pub lease_holder: Option<ProducerId>,
     pub ledger: BeaconLedger,
     pub cutoffs: Vec<Cutoff>,
     pub payload_load_count: usize,
@@ -183,6 +184,7 @@ impl DrawNetwork {
             max_write_ms: TICK_MS,
             operators: Default::default(),
             writers: Default::default(),
+            lease_holder: None,
             ledger: BeaconLedger::new(&COMMITTEE),
             cutoffs: Vec::new(),
             payload_load_count: 0,
@@ -436,6 +438,7 @@ impl DrawNetwork {
             self.payload_load_count += 1;
             collector.set_batch_rounds(&self.payload_rounds);
         }
+        collector.set_lease_holder(self.lease_holder);
         let requests = collector.poll_requests(uptime, unix_ms, &self.ledger, true);
         if let Some(times) = collector.take_commit_times() {
             node.file = (self.time_ms, times);
