@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from hole_cards import DECK_SIZE, Deal, Dealer, ForfeitError, Opening, create_draw_parameters, read_deal, show_cards
-from wildgate import Client, Record
+from wildgate import Client, Network, Record
 
 
 def read_possibly_forfeited_deal(client: Client, hand_id: str) -> Deal:
@@ -44,13 +44,11 @@ def test_auditor_finds_a_deck_with_a_repeated_card(wildgate_client: Client) -> N
     assert not read_possibly_forfeited_deal(wildgate_client, hand_id).verify_deck(dealer.openings)
 
 
-def test_dealer_forfeits_a_deal_on_a_public_round_despite_a_second_deal(wildgate_client: Client) -> None:
-    earlier_id, hand_id, players = f"hand/{secrets.token_hex(8)}", f"hand/{secrets.token_hex(8)}", ["ana"]
-    Dealer(wildgate_client, earlier_id, players).deal_cards()
-    public_round = next(wildgate_client.read_draws(key=earlier_id))["round"]
-    record: Record = {"kind": "deal", "key": hand_id, "data": {"players": players, "deck": []}}
-    for draw_id, round_number in [("first", public_round), ("second", None)]:
-        position = wildgate_client.submit_draw(record, draw_id, create_draw_parameters(players), round=round_number)
-        wildgate_client.wait_for_draw(position)
-        with pytest.raises(ForfeitError, match="late=True"):
-            read_deal(wildgate_client, hand_id)
+def test_dealer_forfeits_a_late_deal_despite_a_second_deal(wildgate_network: Network) -> None:
+    client, hand_id = wildgate_network.client, f"hand/{secrets.token_hex(8)}"
+    record: Record = {"kind": "deal", "key": hand_id, "data": {"players": ["ana"], "deck": []}}
+    with wildgate_network.inject_fault("expire_round", mode="late", key=hand_id, count=1):
+        for draw_id in ["first", "second"]:
+            client.wait_for_draw(client.submit_draw(record, draw_id, create_draw_parameters(["ana"])))
+            with pytest.raises(ForfeitError, match="late=True"):
+                read_deal(client, hand_id)
