@@ -1,9 +1,8 @@
 //! `bet_after_draw`: a bet's first attempt arrived after a draw on its scope was saved (if scheduled, due) and before
 //! it was ready. It is suspected if its arrival is too uncertain, if it may be the retry of another attempt, or if it
-//! may belong to another hand.
+//! may belong to another hand, which only a setting rules out.
 
-use serde_json::Value;
-use wildgate_trace::{GapCause, RecordSummary};
+use wildgate_trace::GapCause;
 
 use super::ARRIVAL_TOLERANCE_US;
 use super::attempts::{AttemptTable, FirstAttempt, SavedWrite};
@@ -11,7 +10,7 @@ use super::context::{Context, GAP_BACKOFF_US};
 use super::exchange::Exchange;
 use super::report::{OpenFact, Report};
 use super::saved_draw::{LoggedRecord, SavedDraw};
-use crate::FindingName;
+use crate::{Assumption, FindingName};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Timing {
@@ -44,14 +43,6 @@ fn judge_attempt(FirstAttempt { arrival, seen_height }: FirstAttempt, draw: &Sav
     } else {
         Timing::Uncertain
     }
-}
-
-/// Whether the `data` of both has a member with one name and two values, as the ids of two hands would be.
-fn has_conflicting_data(records: [&RecordSummary; 2]) -> bool {
-    let parse_text = |record: &RecordSummary| serde_json::from_str::<Value>(record.text.as_ref()?).ok();
-    let [Some(bet), Some(draw)] = records.map(parse_text) else { return false };
-    let mut members = bet["data"].as_object().into_iter().flatten();
-    members.any(|(name, value)| draw["data"].get(name).is_some_and(|other| other != value))
 }
 
 impl Bet {
@@ -114,13 +105,14 @@ impl Bet {
     }
 
     /// `None` if it is timely.
-    fn judge_bet(&self, draw: &SavedDraw, has_other_draw: bool, context: &Context) -> Option<OpenFact> {
+    fn judge_bet(&self, draw: &SavedDraw, context: &Context) -> Option<OpenFact> {
         let timing = self.judge_timing(draw);
         let start_us = self.first.arrival.earliest_us.saturating_sub(GAP_BACKOFF_US);
         let end_us = draw.closing_time.latest_us.saturating_add(ARRIVAL_TOLERANCE_US);
         let may_hide_attempt =
             context.list_gaps(start_us..end_us).any(|gap| gap.cause != GapCause::Pause || gap.is_open());
-        let records = [&self.record, &draw.record].map(LoggedRecord::get_summary);
+        let is_one_hand =
+            !context.settings.scope.is_empty() || context.settings.is_assumed(Assumption::OneHandPerKey);
         Some(match timing {
             Timing::Timely => return None,
             Timing::Uncertain if judge_attempt(self.first, draw) == timing => {
@@ -130,23 +122,18 @@ impl Bet {
             Timing::Late if may_hide_attempt => {
                 Some("whether an earlier attempt found a gateway down, or was never read")
             }
-            Timing::Late
-                if context.settings.scope.is_empty() && (has_other_draw || has_conflicting_data(records)) =>
-            {
-                Some(
-                    "whether the bet and the draw belong to one hand, since their key may have several and no scope is set",
-                )
-            }
+            Timing::Late if !is_one_hand => Some(
+                "whether the bet and the draw belong to one hand (set scope, or assume one_hand_per_key)",
+            ),
             Timing::Late => None,
         })
     }
 }
 
-/// One finding has all proven bets on `draw` or, without one, all suspected ones. `has_other_draw` refers to its scope.
-pub(super) fn report_late_bets(draw: &SavedDraw, has_other_draw: bool, report: &mut Report) {
-    let mut bets = Vec::from_iter(
-        draw.bets.iter().filter_map(|bet| Some((bet.judge_bet(draw, has_other_draw, report.context)?, bet))),
-    );
+/// One finding has all proven bets on `draw` or, without one, all suspected ones.
+pub(super) fn report_late_bets(draw: &SavedDraw, report: &mut Report) {
+    let mut bets =
+        Vec::from_iter(draw.bets.iter().filter_map(|bet| Some((bet.judge_bet(draw, report.context)?, bet))));
     bets.sort_by_key(|(open_fact, bet)| (open_fact.is_some(), bet.record.position));
     let Some(&(open_fact, first)) = bets.first() else { return };
     bets.retain(|(other, _)| other.is_some() == open_fact.is_some());

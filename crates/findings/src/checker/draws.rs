@@ -52,20 +52,13 @@ impl ScopeDraws {
     }
 }
 
-/// What outlasts the draws of a scope.
-#[derive(Default)]
-struct ScopeHistory {
-    draw_count: u64,
-    /// The latest time at which a draw that has expired became ready.
-    expired_ready_us: u64,
-}
-
 #[derive(Default)]
 pub(super) struct DrawTable {
     draws: BTreeMap<u64, SavedDraw>,
     scopes: HashMap<u64, ScopeDraws>,
-    histories: HashMap<u64, ScopeHistory>,
-    /// The bets that may precede the `expired_ready_us` of their scope.
+    /// By scope: the latest time at which a draw that has expired became ready.
+    expired_ready_times_us: HashMap<u64, u64>,
+    /// The bets that may precede that time.
     old_bets: Vec<Bet>,
     pending_by_round: HashMap<u64, Vec<u64>>,
     ready_rounds: HashMap<u64, Readiness>,
@@ -163,10 +156,10 @@ impl DrawTable {
                 position,
                 height: saved.receipt.height,
             };
-            if !(self.scopes.is_empty() && self.histories.is_empty())
+            if !(self.scopes.is_empty() && self.expired_ready_times_us.is_empty())
                 && context.settings.is_bet(summary)
                 && let Some(scope) = identify_scope(summary)
-                && (self.scopes.contains_key(&scope) || self.histories.contains_key(&scope))
+                && (self.scopes.contains_key(&scope) || self.expired_ready_times_us.contains_key(&scope))
             {
                 self.add_bet(scope, Bet::new(create_record(), saved, attempts));
             }
@@ -185,11 +178,10 @@ impl DrawTable {
         let (scope, time_us) = (self.scopes.get_mut(&id), bet.get_earliest_time());
         let positions = scope.iter().flat_map(|scope| scope.list_positions(time_us));
         let position = bet.select_draw(positions.filter_map(|position| self.draws.get(&position)));
-        let is_old =
-            |history: &ScopeHistory| time_us.saturating_add(ARRIVAL_TOLERANCE_US) < history.expired_ready_us;
+        let is_old = |ready_us: &u64| time_us.saturating_add(ARRIVAL_TOLERANCE_US) < *ready_us;
         if let Some(draw) = position.and_then(|position| self.draws.get_mut(&position)) {
             draw.bets.push(bet);
-        } else if self.histories.get(&id).is_some_and(is_old) {
+        } else if self.expired_ready_times_us.get(&id).is_some_and(is_old) {
             self.old_bets.push(bet);
         } else if let Some(scope) = scope.filter(|scope| !scope.unlocated_ids.is_empty()) {
             scope.unmatched_bets.push(bet);
@@ -214,7 +206,6 @@ impl DrawTable {
             self.commit_times.get(&record.height).map_or(saved.time, |time| time.select_earlier(saved.time));
         let mut draw = SavedDraw::new(record.clone(), commit_time, saved.receipt_delay_ms, is_scheduled);
         if let Some(scope) = identify_scope(summary) {
-            self.histories.entry(scope).or_default().draw_count += 1;
             let scope = self.scopes.entry(scope).or_default();
             let arrivals = earlier_writes.iter().map(|write| write.first.arrival.earliest_us);
             let earliest_us = arrivals.fold(first_attempt.arrival.earliest_us, u64::min);
@@ -327,7 +318,7 @@ impl DrawTable {
         });
         self.scopes.retain(|id, scope| {
             while let Some((ready_us, _)) = scope.ready.pop_front_if(|(ready_us, _)| *ready_us < start_us) {
-                self.histories.entry(*id).or_default().expired_ready_us = ready_us;
+                self.expired_ready_times_us.insert(*id, ready_us);
             }
             scope.unlocated_ids.retain(|id| {
                 attempts.get_write(*id).is_some_and(|write| write.first.arrival.latest_us >= start_us)
@@ -373,13 +364,7 @@ impl DrawTable {
                     self.draws.get(&successor.record.position).is_some_and(|draw| draw.waits.has_outcome);
                 Some((draw.judge_redraw(successor, has_outcome, report)?, successor))
             });
-            if !draw.bets.is_empty() {
-                let history =
-                    identify_scope(draw.record.get_summary()).and_then(|id| self.histories.get(&id));
-                // A proven redraw belongs to the same hand.
-                let own_count = 1 + u64::from(matches!(redraw, Some((None, _))));
-                report_late_bets(draw, history.is_some_and(|history| history.draw_count > own_count), report);
-            }
+            report_late_bets(draw, report);
             if draw.successor.is_none() {
                 draw.report_abandonment(report);
             }

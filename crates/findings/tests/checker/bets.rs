@@ -445,6 +445,20 @@ fn bet_on_another_hand_of_one_key_is_only_suspected_without_a_scope() {
 }
 
 #[test]
+fn bet_after_the_only_draw_of_its_key_is_proven_only_by_a_setting() {
+    for (settings, level) in [
+        (json!({}), Suspected),
+        (json!({"assume": ["one_hand_per_key"]}), Proven),
+        (json!({"scope": "/hand"}), Proven),
+    ] {
+        let mut trace = Trace::with_settings(settings);
+        trace.save_record(create_draw("a", 2));
+        trace.save_record(create_bet("t", 1));
+        assert_eq!(trace.exit_app(), list_late_bet(Some(level)));
+    }
+}
+
+#[test]
 fn bet_on_a_key_with_several_draws_is_only_suspected_without_a_scope() {
     for (scope, level) in [(json!(null), Suspected), (json!("/hand"), Proven)] {
         for late_hand in 0..2 {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wildgate_findings::FindingName::{self, *};
-use wildgate_findings::{Checker, FindingList, FindingSettings};
+use wildgate_findings::{Assumption, Checker, FindingList, FindingSettings};
 use wildgate_trace::*;
 
 use crate::trace::START_US;
@@ -355,9 +355,10 @@ impl Model {
     }
 }
 
-/// A scope declares that a bet belongs to the pending draw on its key.
+/// The model's apps have equal records, but meet the other assumptions.
 fn create_checker() -> Checker {
-    Checker::new(FindingSettings { scope: vec!["/hand".into()], ..FindingSettings::default() }, 1)
+    let assume = vec![Assumption::NoHeartbeats, Assumption::OneHandPerKey, Assumption::OneTaskPerRequest];
+    Checker::new(FindingSettings { assume, ..FindingSettings::default() }, 1)
 }
 
 fn check_trace(entries: &[Entry]) -> FindingList {
