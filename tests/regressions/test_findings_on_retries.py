@@ -242,7 +242,7 @@ def test_evicted_refusal_flags_timely_bet(start_run, gateway_count, retry_key, e
 
 def test_second_draw_hides_late_bet_on_ready_draw(start_run):
     """Gateway 1 usually reads the first attempts before the first draws."""
-    run, keys = start_run('gateways = 2\nfindings = {scope = "/hand"}'), "abcd"
+    run, keys = start_run('gateways = 2\nfindings.scope = "/hand"'), "abcd"
     fault_ids = [run.inject_fault("beacon_stall"), run.inject_fault("refuse_write", kind="bet")]
     pid = run.get_pid(index=1)
     with ThreadPoolExecutor(len(keys)) as executor:

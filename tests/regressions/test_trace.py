@@ -158,7 +158,7 @@ def test_open_facts_of_correct_apps_are_suspected_by_default(run):
     run.lose_receipt()
     run.save_records(key="other player")
     run.get_json("/v1/records?key=table")
-    run.lose_receipt([{"kind": "heartbeat", "key": "house", "data": 0}], key="heartbeat")
+    run.lose_receipt([{"kind": "heartbeat", "key": "house", "data": 0}])
     run.inject_fault("beacon_stall")
     run.save_draw("spin", key="wheel")
     time.sleep(2)

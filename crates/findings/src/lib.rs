@@ -16,5 +16,5 @@ pub use crate::finding::{
 };
 pub use crate::log_inspector::{LogInspector, LoggedDraw};
 pub use crate::settings::{Assumption, FindingSettings};
-pub use crate::summary::{convert_leaf_hash, summarize_records};
+pub use crate::summary::{MAX_TEXT_COUNT, convert_leaf_hash, summarize_records};
 pub use crate::trace_file::check_trace_file;

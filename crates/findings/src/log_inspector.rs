@@ -5,8 +5,8 @@ use std::collections::{BTreeSet, HashMap};
 use wildgate_payload::RecordFields;
 use wildgate_types::{Height, Position, Round};
 
+use crate::checker::hash_value;
 use crate::finding::{describe_redraw, describe_repeated_id, format_record};
-use crate::summary::hash_value;
 use crate::{Finding, FindingList, FindingName, FindingSettings};
 
 /// Rounds that arrive together are committed newest first.

@@ -6,7 +6,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode};
 use parking_lot::Mutex;
 use wildgate_api::Problem;
-use wildgate_findings::{FindingSettings, summarize_records};
+use wildgate_findings::{FindingSettings, MAX_TEXT_COUNT, summarize_records};
 use wildgate_node::get_unix_time_ms;
 use wildgate_node::tracer::{TraceConfig, record_event, record_request};
 use wildgate_payload::Record;
@@ -19,8 +19,8 @@ use wildgate_types::{Round, TokenBucket};
 use crate::request_faults::AttemptFaults;
 use crate::write_table::{Admission, SavedWrite};
 
-/// A record's text is most of its entry, and no rule reads it. So only 1,000 writes a second have it, after a burst.
-const TEXT_INTERVAL: Duration = Duration::from_millis(1);
+/// A record's text is most of its entry, and no rule reads it. So only 500 records a second have it, after a burst.
+const TEXT_INTERVAL: Duration = Duration::from_millis(2);
 const TEXT_BURST_COUNT: u32 = 5_000;
 
 pub(crate) struct WriteTracer {
@@ -75,7 +75,8 @@ impl WriteTracer {
         records: &[Record],
     ) -> Request {
         let (time, burst) = (self.start_time.elapsed(), TEXT_INTERVAL * TEXT_BURST_COUNT);
-        let includes_text = self.text_budget.lock().reserve_cost(time, TEXT_INTERVAL, burst);
+        let cost = TEXT_INTERVAL * records.len().min(MAX_TEXT_COUNT) as u32;
+        let includes_text = self.text_budget.lock().reserve_cost(time, cost, burst);
         let [call_age_ms, seen_height] = parse_call_header(&parts.headers);
         let get_timing = |round| measure_round_timing(index, round);
         let write = Write {

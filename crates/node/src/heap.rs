@@ -177,8 +177,23 @@ pub(crate) fn configure_heap(identity: Peer) {
         }
         Peer::Operator(_) => &[],
     };
+    set_heap_parameters(parameters);
+}
+
+/// Several threads run the checker in turn, and each arena would keep its own peak. Its large tables stay mapped.
+pub fn configure_supervisor_heap() {
+    #[cfg(target_env = "gnu")]
+    set_heap_parameters(&[
+        (libc::M_ARENA_MAX, 1),
+        (libc::M_MMAP_THRESHOLD, 1 << 20),
+        (libc::M_TRIM_THRESHOLD, 2 << 20),
+    ]);
+}
+
+#[cfg(target_env = "gnu")]
+fn set_heap_parameters(parameters: &[(libc::c_int, libc::c_int)]) {
     for &(parameter, value) in parameters {
-        // SAFETY: the node has not started another thread yet, and the values are within glibc's limits.
+        // SAFETY: the process has not started another thread yet, and the values are within glibc's limits.
         #[allow(unsafe_code)]
         unsafe {
             libc::mallopt(parameter, value);

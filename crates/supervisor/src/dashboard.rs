@@ -23,7 +23,9 @@ pub(crate) fn create_dashboard_routes() -> Router<Arc<Supervisor>> {
         .route("/dashboard/state", get(get_snapshot))
         .route(
             "/dashboard/findings",
-            get(async |State(supervisor): SupervisorExtractor| Json(supervisor.list_all_findings(false))),
+            get(async |State(supervisor): SupervisorExtractor| {
+                Json(supervisor.trace.access_trace(|| supervisor.list_all_findings(false)).await)
+            }),
         )
         .route("/dashboard/fault-types", get(async || Json(describe_fault_types())))
         .route("/dashboard/gateway/{*resource}", get(read_gateway))

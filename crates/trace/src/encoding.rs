@@ -46,6 +46,15 @@ pub fn peek_entry(bytes: &[u8]) -> Option<(usize, u64)> {
     Some((LENGTH_BYTES + encoding.len(), u64::from_le_bytes(*encoding.first_chunk()?)))
 }
 
+/// Appends `entry`, which is a result of `Entry::encode_binary`, with another time.
+pub fn copy_entry(entry: &[u8], time_us: u64, clock_error_us: u32, output: &mut Vec<u8>) {
+    let (length, rest) = entry.split_at(LENGTH_BYTES);
+    let times = [&time_us.to_le_bytes()[..], &clock_error_us.to_le_bytes()];
+    for part in [length, times[0], times[1], &rest[times[0].len() + times[1].len()..]] {
+        output.extend_from_slice(part);
+    }
+}
+
 /// `bytes` has the results of `Entry::encode_binary`. The iterator ends after an incomplete one.
 pub fn decode_entries(mut bytes: &[u8]) -> impl Iterator<Item = io::Result<Entry>> {
     std::iter::from_fn(move || {
@@ -104,6 +113,14 @@ mod tests {
         assert_eq!(String::from_utf8(json).unwrap(), LINES);
         let results = Vec::from_iter(decode_entries(&binary[..binary.len() - 1]).map(|entry| entry.is_ok()));
         assert_eq!(results, [true, true, false]);
+    }
+
+    #[test]
+    fn copy_has_the_new_time() {
+        let (entry, mut bytes, mut copy) = (read_entries(LINES).unwrap().remove(0), Vec::new(), Vec::new());
+        entry.encode_binary(&mut bytes);
+        copy_entry(&bytes, 77, 3, &mut copy);
+        assert_eq!(Entry::decode_binary(&copy).unwrap(), Entry { time_us: 77, clock_error_us: 3, ..entry });
     }
 
     #[test]

@@ -9,7 +9,7 @@ mod user_agent;
 
 pub use smol_str::SmolStr;
 
-pub use crate::encoding::{TraceError, decode_entries, peek_entry, read_json_lines};
+pub use crate::encoding::{TraceError, copy_entry, decode_entries, peek_entry, read_json_lines};
 pub use crate::entry::*;
 pub use crate::user_agent::{INTERNAL_USER_AGENT, SDK_USER_AGENT, is_app_request, is_sdk_request};
 

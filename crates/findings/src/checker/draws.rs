@@ -2,7 +2,9 @@
 //!
 //! `repeated_draw_id`: two saved draws have one `id` and scope.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -13,6 +15,7 @@ use super::bets::{Bet, report_late_bets};
 use super::context::Context;
 use super::exchange::{Bounds, End, Exchange, Read, Route};
 use super::hash_value;
+use super::packed_draws::PackedDraws;
 use super::report::Report;
 use super::saved_draw::{DISCONNECT_DELAY_US, LoggedRecord, Readiness, SavedDraw, Successor, Waits};
 use super::{ARRIVAL_TOLERANCE_US, RETRY_PERIOD_US, SECOND_US};
@@ -35,9 +38,13 @@ struct ScopeDraws {
     ready: VecDeque<(u64, u64)>,
     /// The last of those times. Most bets follow it, and so need no look at `ready`.
     ready_us: u64,
-    /// The writes with a draw whose position is not known yet, and the bets that were saved meanwhile.
-    unlocated_ids: BTreeSet<u64>,
-    unmatched_bets: Vec<Bet>,
+}
+
+/// The writes with a draw on one scope whose position is not known yet, and the bets that were saved meanwhile.
+#[derive(Default)]
+struct UnlocatedDraws {
+    write_ids: Vec<u64>,
+    bets: Vec<Bet>,
 }
 
 impl ScopeDraws {
@@ -56,10 +63,16 @@ impl ScopeDraws {
 pub(super) struct DrawTable {
     draws: BTreeMap<u64, SavedDraw>,
     scopes: HashMap<u64, ScopeDraws>,
+    /// By the first position. None of them is in `draws`, and none of their scopes in `scopes`.
+    packs: BTreeMap<u64, PackedDraws>,
+    /// By scope: the key in `packs`.
+    packed_scopes: HashMap<u64, u64>,
+    unlocated: HashMap<u64, UnlocatedDraws>,
     /// By scope: the latest time at which a draw that has expired became ready.
     expired_ready_times_us: HashMap<u64, u64>,
     /// The bets that may precede that time.
     old_bets: Vec<Bet>,
+    /// The keys in `draws` and `packs`.
     pending_by_round: HashMap<u64, Vec<u64>>,
     ready_rounds: HashMap<u64, Readiness>,
     commit_times: HashMap<u64, Bounds>,
@@ -98,18 +111,65 @@ impl DrawTable {
         };
         let readiness = *known;
         for position in self.pending_by_round.remove(&round).unwrap_or_default() {
-            let Some(draw) = self.draws.get_mut(&position) else { continue };
-            draw.readiness = Some(readiness);
-            if draw.may_wait_for_cutoff() {
-                draw.extend_wait(draw.closing_time);
+            if let Some(pack) = self.packs.get_mut(&position) {
+                pack.readiness = Some(readiness);
+                if readiness.height <= pack.height {
+                    self.unpack_draws(position);
+                }
+            } else {
+                self.set_readiness(position, readiness);
             }
-            mark_ready(&mut self.scopes, draw);
+        }
+    }
+
+    fn set_readiness(&mut self, position: u64, readiness: Readiness) {
+        let Some(draw) = self.draws.get_mut(&position) else { return };
+        draw.readiness = Some(readiness);
+        if draw.may_wait_for_cutoff() {
+            draw.extend_wait(draw.closing_time);
+        }
+        mark_ready(&mut self.scopes, draw);
+    }
+
+    /// The keys of the packs that may have one of `positions`.
+    fn list_packs(&self, positions: Range<u64>) -> Vec<u64> {
+        let packs = self.packs.range(..positions.end).rev();
+        packs
+            .take_while(|(_, pack)| pack.get_last_position() >= positions.start)
+            .map(|(key, _)| *key)
+            .collect()
+    }
+
+    /// Moves the pack that may have `position` to `draws`.
+    fn unpack_draws(&mut self, position: u64) {
+        let Some(key) = self.list_packs(position..position.saturating_add(1)).pop() else { return };
+        let Some(pack) = self.packs.remove(&key) else { return };
+        for (draw, &(position, scope)) in pack.decode_draws().zip(&pack.members) {
+            self.packed_scopes.remove(&scope);
+            self.scopes.entry(scope).or_default().pending.insert(position);
+            self.draws.insert(position, draw);
+            match pack.readiness {
+                Some(readiness) => self.set_readiness(position, readiness),
+                None if position != key => {
+                    self.pending_by_round.entry(pack.round).or_default().push(position)
+                }
+                None => {}
+            }
+        }
+    }
+
+    fn unpack_scope(&mut self, scope: u64) {
+        if let Some(&position) = self.packed_scopes.get(&scope) {
+            self.unpack_draws(position);
         }
     }
 
     pub fn start_attempt(&mut self, exchange: &Exchange) {
         for scope in list_draw_scopes(exchange) {
-            self.scopes.entry(scope).or_default().unlocated_ids.insert(exchange.write_id);
+            let write_ids = &mut self.unlocated.entry(scope).or_default().write_ids;
+            if let Err(index) = write_ids.binary_search(&exchange.write_id) {
+                write_ids.insert(index, exchange.write_id);
+            }
         }
         // A gateway records the attempts of its pause when that ends, by when a retry may be saved elsewhere.
         if exchange.arrival.earliest_us.saturating_add(ARRIVAL_TOLERANCE_US) < exchange.time_us {
@@ -131,6 +191,10 @@ impl DrawTable {
         };
         self.locate_draws(exchange);
         if let Some(fault) = end.response.round_fault {
+            let end_position = receipt.first_position.saturating_add(exchange.list_records().len() as u64);
+            self.list_packs(receipt.first_position..end_position)
+                .into_iter()
+                .for_each(|key| self.unpack_draws(key));
             let draws = self.draws.range_mut(receipt.first_position..).map(|(_, draw)| draw);
             for draw in draws.take_while(|draw| draw.record.exchange.write_id == exchange.write_id) {
                 draw.fault = Some(fault);
@@ -140,15 +204,17 @@ impl DrawTable {
 
     fn locate_draws(&mut self, exchange: &Exchange) {
         for scope in list_draw_scopes(exchange) {
-            let Some(scope) = self.scopes.get_mut(&scope) else { continue };
-            scope.unlocated_ids.remove(&exchange.write_id);
-            if scope.unlocated_ids.is_empty() {
-                scope.unmatched_bets = Vec::new();
+            if let Entry::Occupied(mut entry) = self.unlocated.entry(scope) {
+                entry.get_mut().write_ids.retain(|id| *id != exchange.write_id);
+                if entry.get().write_ids.is_empty() {
+                    entry.remove();
+                }
             }
         }
     }
 
     pub fn add_saved_records(&mut self, saved: &SavedWrite, attempts: &AttemptTable, context: &Context) {
+        let mut pack_key = None;
         for (index, position, summary) in saved.list_records() {
             let create_record = || LoggedRecord {
                 exchange: saved.exchange.clone(),
@@ -156,26 +222,74 @@ impl DrawTable {
                 position,
                 height: saved.receipt.height,
             };
-            if !(self.scopes.is_empty() && self.expired_ready_times_us.is_empty())
-                && context.settings.is_bet(summary)
+            if context.settings.is_bet(summary)
                 && let Some(scope) = identify_scope(summary)
-                && (self.scopes.contains_key(&scope) || self.expired_ready_times_us.contains_key(&scope))
             {
-                self.add_bet(scope, Bet::new(create_record(), saved, attempts));
+                self.unpack_scope(scope);
+                if self.scopes.contains_key(&scope)
+                    || self.unlocated.contains_key(&scope)
+                    || self.expired_ready_times_us.contains_key(&scope)
+                {
+                    self.add_bet(scope, Bet::new(create_record(), saved, attempts));
+                }
             }
             if summary.draw.is_some()
                 && !context.settings.is_ignored_kind(&summary.kind)
                 && !self.draws.contains_key(&position)
+                && self.pack_draw((position, summary), saved, attempts, &mut pack_key).is_none()
             {
                 let (exchange, index) = saved.exchange.retain_record(index);
                 self.add_draw(LoggedRecord { exchange, index, ..create_record() }, saved, attempts);
             }
         }
+        pack_key.and_then(|key| self.packs.get_mut(&key)).into_iter().for_each(PackedDraws::release_capacity);
         self.locate_draws(saved.exchange);
     }
 
+    fn is_large(&self) -> bool {
+        self.draws.len() + self.packed_scopes.len() > MIN_DRAW_COUNT
+    }
+
+    fn get_commit_time(&self, saved: &SavedWrite) -> Bounds {
+        self.commit_times
+            .get(&saved.receipt.height)
+            .map_or(saved.time, |time| time.select_earlier(saved.time))
+    }
+
+    /// `None` if a rule may already apply to the draw, or at a low load, where a finding shows a draw's whole write.
+    /// `pack_key` is that of the write's last pack.
+    fn pack_draw(
+        &mut self,
+        (position, summary): (u64, &RecordSummary),
+        saved: &SavedWrite,
+        attempts: &AttemptTable,
+        pack_key: &mut Option<u64>,
+    ) -> Option<()> {
+        let (draw, scope, end) =
+            (summary.draw.as_ref()?, identify_scope(summary)?, saved.exchange.end.get()?);
+        let is_independent = (self.is_large() || saved.exchange.list_records()[0].text.is_none())
+            && (saved.receipt_delay_ms == 0 && saved.write.deferred_attempt.is_none() && !end.is_crash)
+            && !(draw.timing.is_ready || self.ready_rounds.contains_key(&draw.round))
+            && !(self.scopes.contains_key(&scope) || self.packed_scopes.contains_key(&scope))
+            && self.unlocated.get(&scope).is_none_or(|unlocated| unlocated.bets.is_empty())
+            && attempts.find_first_attempts(saved, summary).1.is_empty()
+            && *self.first_positions.entry(hash_purpose(summary)).or_insert(position) == position;
+        is_independent.then_some(())?;
+        if pack_key.and_then(|key| self.packs.get(&key)).is_none_or(|pack| pack.round != draw.round) {
+            let (height, commit_time) = (saved.receipt.height, self.get_commit_time(saved));
+            self.packs
+                .insert(position, PackedDraws::new(saved.exchange, end, draw.round, height, commit_time));
+            self.pending_by_round.entry(draw.round).or_default().push(position);
+            *pack_key = Some(position);
+        }
+        let key = (*pack_key)?;
+        self.packs.get_mut(&key)?.push_draw(position, scope, summary);
+        self.packed_scopes.insert(scope, key);
+        Some(())
+    }
+
     fn add_bet(&mut self, id: u64, bet: Bet) {
-        let (scope, time_us) = (self.scopes.get_mut(&id), bet.get_earliest_time());
+        let (scope, time_us) = (self.scopes.get(&id), bet.get_earliest_time());
         let positions = scope.iter().flat_map(|scope| scope.list_positions(time_us));
         let position = bet.select_draw(positions.filter_map(|position| self.draws.get(&position)));
         let is_old = |ready_us: &u64| time_us.saturating_add(ARRIVAL_TOLERANCE_US) < *ready_us;
@@ -183,8 +297,8 @@ impl DrawTable {
             draw.bets.push(bet);
         } else if self.expired_ready_times_us.get(&id).is_some_and(is_old) {
             self.old_bets.push(bet);
-        } else if let Some(scope) = scope.filter(|scope| !scope.unlocated_ids.is_empty()) {
-            scope.unmatched_bets.push(bet);
+        } else if let Some(unlocated) = self.unlocated.get_mut(&id) {
+            unlocated.bets.push(bet);
         }
     }
 
@@ -192,6 +306,7 @@ impl DrawTable {
         let (summary, position, round) = (record.get_summary(), record.position, record.get_draw().round);
         let first_position = *self.first_positions.entry(hash_purpose(summary)).or_insert(position);
         if first_position != position {
+            self.unpack_draws(first_position);
             let first = self.draws.get(&first_position).map(|draw| draw.record.clone());
             self.repeated_ids.push((first_position, first, record.clone()));
         }
@@ -202,11 +317,11 @@ impl DrawTable {
         let is_scheduled = versions.any(|other| {
             other.hash == summary.hash && other.draw.as_ref().is_some_and(|draw| draw.timing.is_scheduled)
         });
-        let commit_time =
-            self.commit_times.get(&record.height).map_or(saved.time, |time| time.select_earlier(saved.time));
+        let commit_time = self.get_commit_time(saved);
         let mut draw = SavedDraw::new(record.clone(), commit_time, saved.receipt_delay_ms, is_scheduled);
-        if let Some(scope) = identify_scope(summary) {
-            let scope = self.scopes.entry(scope).or_default();
+        if let Some(id) = identify_scope(summary) {
+            self.unpack_scope(id);
+            let scope = self.scopes.entry(id).or_default();
             let arrivals = earlier_writes.iter().map(|write| write.first.arrival.earliest_us);
             let earliest_us = arrivals.fold(first_attempt.arrival.earliest_us, u64::min);
             for position in scope.list_positions(earliest_us) {
@@ -215,9 +330,10 @@ impl DrawTable {
                     .into_iter()
                     .for_each(|first| first.add_successor(&draw, first_attempt.arrival, earliest_us));
             }
-            let bets =
-                scope.unmatched_bets.extract_if(.., |bet| bet.select_draw([&draw].into_iter()).is_some());
-            draw.bets = Vec::from_iter(bets);
+            if let Some(UnlocatedDraws { bets, .. }) = self.unlocated.get_mut(&id) {
+                draw.bets =
+                    bets.extract_if(.., |bet| bet.select_draw([&draw].into_iter()).is_some()).collect();
+            }
             scope.pending.insert(position);
         }
         self.draws.insert(position, draw);
@@ -231,6 +347,7 @@ impl DrawTable {
 
     fn find_waits(&mut self, exchange: &Exchange) -> Option<&mut Waits> {
         let Route::Draw(position) = exchange.target.route else { return None };
+        self.unpack_draws(position);
         let draw = self.draws.get_mut(&position)?;
         (exchange.shares_operation(&draw.record.exchange) != Some(false)).then_some(&mut draw.waits)
     }
@@ -248,10 +365,10 @@ impl DrawTable {
 
     pub fn end_read(&mut self, exchange: &Arc<Exchange>, end: &End) {
         if let (Some(round), Node::Gateway(_)) = (end.response.round, exchange.node) {
-            let pending = self.pending_by_round.get(&round).into_iter().flatten();
-            pending.for_each(|position| {
-                _ = self.draws.entry(*position).and_modify(|draw| draw.waits.has_outcome = true)
-            });
+            for position in self.pending_by_round.get(&round).into_iter().flatten() {
+                self.draws.entry(*position).and_modify(|draw| draw.waits.has_outcome = true);
+                self.packs.entry(*position).and_modify(|pack| pack.has_outcome = true);
+            }
             self.add_ready_round(round, Readiness { time: end.get_time(), height: u64::MAX });
         }
         let Some(waits) = self.find_waits(exchange) else { return };
@@ -270,6 +387,32 @@ impl DrawTable {
             return;
         }
         let pending_positions = BTreeSet::from_iter(&end.response.pending_positions);
+        let is_plain_page = matches!(exchange.node, Node::Gateway(_))
+            && exchange.target.route == Route::Draws
+            && (exchange.target.key.is_none()
+                && exchange.target.kind.is_none()
+                && exchange.request.operation.is_none());
+        for key in self.list_packs(read.positions.clone()) {
+            let Some(pack) = self.packs.get_mut(&key) else { continue };
+            let is_whole =
+                is_plain_page && read.positions.start <= key && pack.get_last_position() < read.positions.end;
+            let is_ready = !pending_positions.contains(&key);
+            if !is_whole
+                || pack.members.iter().any(|(position, _)| pending_positions.contains(position) == is_ready)
+            {
+                self.unpack_draws(key);
+                continue;
+            }
+            (pack.requested_us, pack.has_outcome) =
+                (pack.requested_us.max(read.time.latest_us), pack.has_outcome || is_ready);
+            match pack.readiness {
+                None if is_ready => _ = rounds.insert(pack.round),
+                Some(ref mut readiness) if is_ready => {
+                    readiness.time = readiness.time.select_earlier(read.time)
+                }
+                _ => {}
+            }
+        }
         for (position, draw) in self.draws.range_mut(read.positions.clone()) {
             if !exchange.target.matches_record(draw.record.get_summary()) {
                 continue;
@@ -302,11 +445,21 @@ impl DrawTable {
     /// The trace has no sign of a write that is still unsaved and was first sent before `start_us`.
     pub fn expire_draws(&mut self, start_us: u64, attempts: &AttemptTable) {
         // A call's age, or a busy gateway, can show an earlier attempt only with the write itself.
-        let margin_us = if self.draws.len() > MIN_DRAW_COUNT { SECOND_US } else { RETRY_PERIOD_US };
+        let margin_us = if self.is_large() { SECOND_US } else { RETRY_PERIOD_US };
         let start_us = start_us.saturating_sub(margin_us);
         let is_needed = |readiness: &Readiness| readiness.time.latest_us >= start_us;
         self.commit_times.retain(|_, time| time.latest_us >= start_us);
         self.ready_rounds.retain(|_, readiness| is_needed(readiness));
+        let is_expired = |pack: &PackedDraws| pack.readiness.is_some_and(|readiness| !is_needed(&readiness));
+        for (_, pack) in self.packs.extract_if(.., |_, pack| is_expired(pack) && !pack.may_be_abandoned()) {
+            for (_, scope) in pack.members {
+                self.packed_scopes.remove(&scope);
+                self.expired_ready_times_us
+                    .extend(pack.readiness.map(|readiness| (scope, readiness.time.latest_us)));
+            }
+        }
+        let abandoned = self.packs.iter().filter(|(_, pack)| is_expired(pack));
+        Vec::from_iter(abandoned.map(|(key, _)| *key)).into_iter().for_each(|key| self.unpack_draws(key));
         let has_finding =
             |draw: &SavedDraw| !draw.bets.is_empty() || draw.successor.is_some() || draw.may_be_abandoned();
         let successors = self.draws.values().filter_map(|draw| draw.successor.as_ref());
@@ -320,13 +473,13 @@ impl DrawTable {
             while let Some((ready_us, _)) = scope.ready.pop_front_if(|(ready_us, _)| *ready_us < start_us) {
                 self.expired_ready_times_us.insert(*id, ready_us);
             }
-            scope.unlocated_ids.retain(|id| {
+            !(scope.pending.is_empty() && scope.ready.is_empty())
+        });
+        self.unlocated.retain(|_, UnlocatedDraws { write_ids, .. }| {
+            write_ids.retain(|id| {
                 attempts.get_write(*id).is_some_and(|write| write.first.arrival.latest_us >= start_us)
             });
-            if scope.unlocated_ids.is_empty() {
-                scope.unmatched_bets = Vec::new();
-            }
-            !(scope.pending.is_empty() && scope.ready.is_empty() && scope.unlocated_ids.is_empty())
+            !write_ids.is_empty()
         });
     }
 
@@ -356,6 +509,9 @@ impl DrawTable {
             );
         }
         self.old_bets.iter().for_each(|bet| bet.report_expired_draw(report));
+        for pack in self.packs.values().filter(|pack| pack.may_be_abandoned()) {
+            pack.decode_draws().all(|draw| draw.report_abandonment(report));
+        }
         // A draw that repeats several others is one defect.
         let mut redraws = BTreeMap::new();
         for draw in self.draws.values() {
@@ -397,6 +553,11 @@ impl DrawTable {
     }
 
     pub fn count_items(&self) -> usize {
-        self.draws.len() + self.scopes.len() + self.ready_rounds.len() + self.commit_times.len()
+        self.draws.len()
+            + self.scopes.len()
+            + self.packed_scopes.len()
+            + self.unlocated.len()
+            + self.ready_rounds.len()
+            + self.commit_times.len()
     }
 }

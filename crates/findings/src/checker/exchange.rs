@@ -141,7 +141,7 @@ impl End {
 pub(super) struct Exchange {
     pub node: Node,
     pub time_us: u64,
-    clock_error_us: u32,
+    pub clock_error_us: u32,
     pub request: Request,
     pub arrival: Bounds,
     pub target: Target,
@@ -165,19 +165,29 @@ impl Exchange {
         Self { node, time_us, clock_error_us, request, arrival, target, write_id, end: OnceLock::new() }
     }
 
-    /// Returns it and `index`, or a copy with only the record at `index` if a finding could not list all.
-    pub fn retain_record(self: &Arc<Self>, index: usize) -> (Arc<Self>, usize) {
-        let write = self.request.write.as_ref().filter(|write| write.records.len() > MAX_LISTED_RECORD_COUNT);
-        let (Some(write), Some(_)) = (write, self.end.get()) else { return (self.clone(), index) };
-        let Request { target, operation, client, .. } = &self.request;
-        let (idempotency_key, records) = (write.idempotency_key.clone(), vec![write.records[index].clone()]);
-        let request = Request {
+    /// The request with `records` in place of its own.
+    pub fn copy_request(&self, records: Vec<RecordSummary>) -> Request {
+        let Request { target, operation, client, write, .. } = &self.request;
+        let write = write.as_ref().map(|write| Write {
+            idempotency_key: write.idempotency_key.clone(),
+            records,
+            ..*write
+        });
+        Request {
             target: target.clone(),
             operation: operation.clone(),
             client: client.clone(),
-            write: Some(Write { idempotency_key, records, ..*write }),
+            write,
             ..self.request
-        };
+        }
+    }
+
+    /// Returns it and `index`, or a copy with only the record at `index` if a finding could not list all.
+    pub fn retain_record(self: &Arc<Self>, index: usize) -> (Arc<Self>, usize) {
+        if self.list_records().len() <= MAX_LISTED_RECORD_COUNT || self.end.get().is_none() {
+            return (self.clone(), index);
+        }
+        let request = self.copy_request(vec![self.list_records()[index].clone()]);
         (Arc::new(Self { request, target: Target::default(), end: self.end.clone(), ..**self }), 0)
     }
 
@@ -229,8 +239,8 @@ impl Exchange {
     pub fn list_entries(&self) -> impl Iterator<Item = Entry> {
         let create_entry =
             |time_us, clock_error_us, event| Entry { time_us, clock_error_us, node: self.node, event };
-        let mut request = self.request.clone();
-        request.write.iter_mut().for_each(|write| write.records.truncate(MAX_LISTED_RECORD_COUNT));
+        let request =
+            self.copy_request(self.list_records().iter().take(MAX_LISTED_RECORD_COUNT).cloned().collect());
         let response = (self.end.get())
             .map(|end| create_entry(end.time_us, end.clock_error_us, Event::Response(end.response.clone())));
         [create_entry(self.time_us, self.clock_error_us, Event::Request(request))].into_iter().chain(response)

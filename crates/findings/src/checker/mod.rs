@@ -12,6 +12,7 @@ mod draw_retries;
 mod draws;
 mod exchange;
 mod lost_writes;
+mod packed_draws;
 mod recent_records;
 mod report;
 mod saved_draw;
@@ -45,8 +46,8 @@ const RETRY_PERIOD_US: u64 = 60 * SECOND_US;
 const ARRIVAL_TOLERANCE_US: u64 = 50 * MILLISECOND_US;
 const EXPIRY_INTERVAL_US: u64 = 2 * SECOND_US;
 
-/// For identities that stay in memory. It is several times as fast on short values as the trace's stable hash.
-fn hash_value(value: impl Hash) -> u64 {
+/// For identities that stay in memory, since it may differ between machines.
+pub(crate) fn hash_value(value: impl Hash) -> u64 {
     foldhash::quality::FixedState::default().hash_one(value)
 }
 

@@ -18,7 +18,7 @@ use super::{ARRIVAL_TOLERANCE_US, MILLISECOND_US, RETRY_PERIOD_US, SECOND_US};
 use crate::{Finding, FindingName};
 
 /// A draw is overdue this long after it is saved and its round is due, or half as long once the next round is due.
-const OVERDUE_US: u64 = 2 * SECOND_US;
+pub(super) const OVERDUE_US: u64 = 2 * SECOND_US;
 /// An app that keeps waiting pauses for up to this, or for twice its longest pause.
 const MIN_WAIT_PAUSE_US: u64 = 2 * SECOND_US;
 /// A gateway notices a disconnect within this time.
@@ -244,11 +244,13 @@ impl SavedDraw {
             && end_us.max(self.waits.requested_us).min(ready_us) >= self.due_us.saturating_add(OVERDUE_US)
     }
 
-    pub fn report_abandonment(&self, report: &mut Report) {
+    /// Returns whether it is abandoned.
+    pub fn report_abandonment(&self, report: &mut Report) -> bool {
         let end_us = self.waits.requested_us.saturating_add(DISCONNECT_DELAY_US);
         let has_stopped =
             || self.waits.open_count == 0 && report.now_us >= self.compute_pause_end(end_us, report.context);
-        if self.may_be_abandoned() && (report.is_final || has_stopped()) {
+        let is_abandoned = self.may_be_abandoned() && (report.is_final || has_stopped());
+        if is_abandoned {
             let (record, name) = (&self.record, FindingName::AbandonedDraw);
             let open_fact = Some("whether the app got the outcome in another way, or resumes its wait later");
             report.add_finding((name, open_fact), record.get_summary().key.as_deref(), |context| {
@@ -260,6 +262,7 @@ impl SavedDraw {
                 self.complete_finding(finding, end_us, context)
             });
         }
+        is_abandoned
     }
 
     /// Adds the last wait, and the fault that kept the draw overdue until `time_us`.

@@ -1,5 +1,9 @@
 //! `repeated_draw_id`, `redraw`, `abandoned_draw`, `unsafe_draw_retry` and `needless_allow_late`.
 
+use std::collections::BTreeSet;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use wildgate_findings::FindingName::*;
 use wildgate_trace::*;
@@ -341,4 +345,51 @@ fn allow_late_belongs_on_a_resend_and_not_on_a_first_attempt() {
             "{flags:?}"
         );
     }
+}
+
+/// `Trace::list_findings` compares the findings of packed draws with those of the others.
+#[test]
+fn packing_the_draws_of_random_batches_changes_no_finding() {
+    let mut names = BTreeSet::new();
+    for seed in 0..300 {
+        let (mut trace, mut random) = (Trace::new(), ChaCha8Rng::seed_from_u64(seed));
+        let key_count = random.random_range(3..60);
+        for _ in 0..30 {
+            let round = (trace.now_us - START_US) / 3_000_000 + 1;
+            let [start, end] = [(); 2].map(|()| random.random_range(0..=trace.record_count));
+            match random.random_range(0..9) {
+                0..3 => {
+                    let records = Vec::from_iter((0..random.random_range(1..14)).map(|_| {
+                        let key = random.random_range(0..key_count).to_string();
+                        let id = random.random_range(0..20).to_string();
+                        let draw = create_draw(&id, round + u64::from(random.random_bool(0.9)));
+                        if random.random_bool(0.2) {
+                            create_bet(&key, 1)
+                        } else {
+                            change_field(draw, "/key", json!(key))
+                        }
+                    }));
+                    trace.save_records(None, &records);
+                }
+                3 => trace.commit_round(random.random_range(1..=round)),
+                4 => trace.serve_read(
+                    "/v1/draws",
+                    0..trace.record_count,
+                    &Vec::from_iter(start..trace.record_count),
+                ),
+                5 => {
+                    let target = ["/v1/draws", "/v1/draws?key=1"][random.random_range(0..2)];
+                    trace.serve_read(target, start.min(end)..end, &[])
+                }
+                6 if random.random() => trace.wait_for_draw(start, 3_000),
+                6 => trace.serve_round("/public/latest", round),
+                _ => trace.advance_time(
+                    random.random_range(0..4_000) * if random.random_bool(0.05) { 30 } else { 1 },
+                ),
+            }
+        }
+        trace.list_live();
+        names.extend(trace.finish_app().into_iter().map(|(_, name, _)| name));
+    }
+    assert_eq!(names, [RepeatedDrawId, Redraw, BetAfterDraw, AbandonedDraw].into());
 }

@@ -33,6 +33,12 @@ pub fn summarize_list(list: &FindingList) -> Summary {
         .collect()
 }
 
+/// Removes the fields that depend on the records' text.
+pub fn remove_evidence((mut list, has_undecided): (FindingList, bool)) -> (FindingList, bool) {
+    list.list_all_mut().for_each(|finding| (finding.records, finding.requests) = Default::default());
+    (list, has_undecided)
+}
+
 pub fn create_bet(key: &str, data: impl Into<Value>) -> Value {
     json!({"kind": "bet", "key": key, "data": data.into()})
 }
@@ -304,22 +310,30 @@ impl Trace {
     }
 
     pub fn list_findings(&self, key: Option<&str>, is_final: bool) -> (FindingList, bool) {
-        let [mut whole, mut split] = [(); 2].map(|()| Checker::new(self.settings.clone(), self.fault_limit));
+        let [mut whole, mut split, mut loaded] =
+            [(); 3].map(|()| Checker::new(self.settings.clone(), self.fault_limit));
         let mut lines = Vec::new();
         for entry in &self.entries {
             entry.encode_json_line(&mut lines);
             whole.push_entry(entry.clone());
+            // Under load a write has no text, and the checker packs its draws.
+            let mut entry = entry.clone();
+            if let Event::Request(Request { write: Some(write), .. }) = &mut entry.event {
+                write.records.iter_mut().for_each(|record| record.text = None);
+            }
+            loaded.push_entry(entry);
         }
         for result in read_json_lines(&lines[..]) {
             let (_, entry) = result.unwrap();
             split.advance_watermark(entry.time_us - 1);
             split.push_entry(entry);
         }
-        let [list, split_list] = [whole, split].map(|mut checker| {
+        let [list, split_list, loaded_list] = [whole, split, loaded].map(|mut checker| {
             checker.advance_watermark(self.now_us);
             checker.list_findings(key, is_final)
         });
         assert_eq!(list, split_list);
+        assert_eq!(remove_evidence(list.clone()), remove_evidence(loaded_list));
         list
     }
 

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use wildgate_findings::{Checker, FindingList};
 use wildgate_node::get_unix_time_ms;
 use wildgate_node::tracer::get_monotonic_time_us;
-use wildgate_trace::{Entry, Event, FaultId, GapCause, Node};
+use wildgate_trace::{Entry, Event, FaultId, GapCause, Node, copy_entry};
 
 use super::machine::TracePage;
 use super::source::{EncodedEntry, TraceSource};
@@ -57,19 +57,6 @@ fn encode_event(time_us: u64, node: Node, event: Event) -> EncodedEntry {
     let mut bytes = Vec::new();
     Entry { time_us, clock_error_us: 0, node, event }.encode_binary(&mut bytes);
     EncodedEntry { time_us, clock_error_us: 0, machine: None, bytes: bytes.into() }
-}
-
-/// A gateway that another machine has adopted never ends the gaps of its former process on `machine`. Such a gap
-/// becomes a loss, whose end is returned.
-fn end_former_gap(entry: &mut Entry, machine: usize, layout: &MachineLayout) -> Option<Entry> {
-    let (Node::Gateway(index), Event::GapStart { cause: cause @ (GapCause::Crash | GapCause::Pause), .. }) =
-        (entry.node, &mut entry.event)
-    else {
-        return None;
-    };
-    layout.gateway_machines.get(usize::from(index)).filter(|owner| **owner != machine)?;
-    *cause = GapCause::LostEntries;
-    Some(Entry { event: Event::GapEnd { cause: GapCause::LostEntries }, ..*entry })
 }
 
 impl CollectedTrace {
@@ -173,33 +160,44 @@ impl CollectedTrace {
             if index % BATCH_ENTRY_COUNT == 0 {
                 self.checker.advance_watermark(encoded.time_us.saturating_sub(1));
             }
-            let mut entry = Entry::decode_binary(&encoded.bytes).unwrap_or_else(|_| {
+            let EncodedEntry { time_us, clock_error_us, machine, bytes } = encoded;
+            let mut add_gap_event = |node, event, output: &mut Vec<u8>| {
+                let entry = Entry { time_us, clock_error_us, node, event };
+                entry.encode_binary(output);
+                self.checker.push_entry(entry);
+            };
+            let gap_start = |age_us| Event::GapStart { cause: GapCause::LostEntries, age_us };
+            match Entry::decode_binary(&bytes) {
                 // It is from a machine with another release.
-                let event = Event::GapStart { cause: GapCause::LostEntries, age_us: 0 };
-                Entry { time_us: 0, clock_error_us: 0, node: Node::Supervisor, event }
-            });
-            (entry.time_us, entry.clock_error_us) = (encoded.time_us, encoded.clock_error_us);
-            let gap_end = encoded.machine.and_then(|machine| end_former_gap(&mut entry, machine, layout));
-            self.consume_entry(entry, &mut output);
-            if let Some(gap_end) = gap_end {
-                self.consume_entry(gap_end, &mut output);
+                Err(_) => add_gap_event(Node::Supervisor, gap_start(0), &mut output),
+                // A gateway that another machine has adopted never ends the gaps of its former process.
+                Ok(Entry {
+                    node: node @ Node::Gateway(gateway),
+                    event: Event::GapStart { cause: GapCause::Crash | GapCause::Pause, age_us },
+                    ..
+                }) if machine
+                    .zip(layout.gateway_machines.get(usize::from(gateway)))
+                    .is_some_and(|(machine, owner)| machine != *owner) =>
+                {
+                    add_gap_event(node, gap_start(age_us), &mut output);
+                    add_gap_event(node, Event::GapEnd { cause: GapCause::LostEntries }, &mut output);
+                }
+                Ok(entry) => {
+                    if let Event::Selection { fault } = entry.event {
+                        *self.selection_counts.entry(fault).or_default() += 1;
+                    }
+                    copy_entry(&bytes, time_us, clock_error_us, &mut output);
+                    self.checker.push_entry(Entry { time_us, clock_error_us, ..entry });
+                }
+            }
+            if output.len() >= STORE_BUFFER_BYTES {
+                self.store.append_bytes(&output);
+                output.clear();
             }
         }
         self.checker.advance_watermark(self.watermark_us);
         self.store.append_bytes(&output);
         pending.shrink_to(2 * entry_count);
         self.pending = pending;
-    }
-
-    fn consume_entry(&mut self, entry: Entry, output: &mut Vec<u8>) {
-        entry.encode_binary(output);
-        if output.len() >= STORE_BUFFER_BYTES {
-            self.store.append_bytes(output);
-            output.clear();
-        }
-        if let Event::Selection { fault } = entry.event {
-            *self.selection_counts.entry(fault).or_default() += 1;
-        }
-        self.checker.push_entry(entry);
     }
 }

@@ -10,6 +10,7 @@ mod source;
 mod store;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,8 +23,8 @@ use wildgate_control::settings::Settings;
 use wildgate_control::{Effect, FaultRecord, Role};
 use wildgate_findings::Checker;
 use wildgate_node::data_dir::DataDir;
-use wildgate_node::get_unix_time_ms;
 use wildgate_node::tracer::get_monotonic_time_us;
+use wildgate_node::{ThreadPriority, get_unix_time_ms, run_at_priority};
 use wildgate_trace::{Event, FaultEffect, FaultId, Node};
 
 use self::collected::{CollectedTrace, MachineLayout, MachinePage};
@@ -44,6 +45,10 @@ const SILENT_MACHINE_TIMEOUT: Duration = Duration::from_millis(100);
 /// A request for a page stays open across collections for this long.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Pages of this size are checked at a follower's priority, so that they delay no gateway and no leader. Smaller ones
+/// take microseconds. Larger ones are a backlog, which must not grow until a node's buffer drops entries.
+const LOW_PRIORITY_BYTES: Range<usize> = 32 << 10..2 << 20;
+
 #[derive(Default)]
 struct PageRequest {
     task: Option<JoinHandle<Option<MachinePage>>>,
@@ -60,8 +65,10 @@ struct CollectionState {
 
 pub(crate) struct TraceCollector {
     pub collected: Arc<Mutex<CollectedTrace>>,
-    /// Held during a collection.
+    /// Held during a collection. A task that locks `collected` should hold it, so as not to block the runtime.
     state: tokio::sync::Mutex<CollectionState>,
+    /// Those of `record_event` since the last collection, with their times.
+    events: Mutex<Vec<(u64, Event)>>,
 }
 
 impl TraceCollector {
@@ -75,7 +82,14 @@ impl TraceCollector {
         Self {
             collected: Arc::new(CollectedTrace::new(checker, store, machine_count).into()),
             state: CollectionState { requests, ..CollectionState::default() }.into(),
+            events: Mutex::default(),
         }
+    }
+
+    /// Calls `read_trace` between two collections.
+    pub async fn access_trace<Output>(&self, read_trace: impl FnOnce() -> Output) -> Output {
+        let _state = self.state.lock().await;
+        read_trace()
     }
 }
 
@@ -138,6 +152,9 @@ impl Supervisor {
             return;
         }
         self.trace_faults(&mut state.traced_faults);
+        for (time_us, event) in std::mem::take(&mut *self.trace.events.lock()) {
+            self.trace.collected.lock().add_event(time_us, Node::Supervisor, event);
+        }
         let end_us = get_monotonic_time_us();
         while self.trace.collected.lock().watermark_us < end_us {
             self.collect_pages(&mut state.requests, end_us).await;
@@ -185,7 +202,14 @@ impl Supervisor {
             let collected = &mut *collected.lock();
             let page = create_query(collected, own_machine).map(|query| trace.read_page(&query));
             let own_page = page.map(|page| MachinePage { machine: own_machine, page, round_trip_us: None });
-            collected.add_pages(pages.into_iter().flatten().chain(own_page).collect(), &layout);
+            let mut pages = Some(Vec::from_iter(pages.into_iter().flatten().chain(own_page)));
+            let byte_count = pages.iter().flatten().map(|page| page.page.bytes.len()).sum();
+            let mut check_pages = || pages.take().map(|pages| collected.add_pages(pages, &layout));
+            if LOW_PRIORITY_BYTES.contains(&byte_count) {
+                let _ = run_at_priority("trace-checker", ThreadPriority::Follower, &mut check_pages, || {});
+            }
+            // Also if no thread could be started.
+            check_pages();
         };
         tokio::task::spawn_blocking(add_pages).await.expect("the runtime outlives its tasks");
     }
@@ -231,6 +255,6 @@ impl Supervisor {
 
     /// For an event that the coordinator learns of through its control API.
     pub(crate) fn record_event(&self, event: Event) {
-        self.trace.collected.lock().add_event(get_monotonic_time_us(), Node::Supervisor, event);
+        self.trace.events.lock().push((get_monotonic_time_us(), event));
     }
 }
