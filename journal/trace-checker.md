@@ -67,10 +67,10 @@ The machine had a load average of 70 to 130, so the figures are upper bounds.
 | foldhash in place of streaming XXH3 for identities, and no look at a scope's ready draws for a later bet; not measured apart | 0.094 to 0.119 | |
 | Batches of 32 entries, and saved records indexed only after a loss; not measured apart | 0.084 to 0.095 | 0.063 to 0.064 |
 
-The test's process peaked at 88 MB before that change to the draws. What remains is mostly cache misses and `malloc`. The goal of 0.06 cores for the checker and the recording together is missed.
+The test's process peaked at 88 MB before that change to the draws. What remains is mostly cache misses and `malloc`. [Later work](trace-cost.md) is about batches of draws. The goal of 0.06 cores for the checker and the recording together is missed.
 So is that of 3,500 lines: `crates/findings` has about 4,000, and the format, the recording, the collection and the commands about 3,100 more.
 
-Memory is bounded by time, not by counts: open requests, refused writes for 60 s, ready draws for 60 s (under load, 1 s beyond the oldest unsaved write or outage), reads for 35 to 120 s, and the last 65,536 to 131,072 saved records. It grows with unresolved
+Memory is bounded by time, not by counts: open requests, refused writes for 60 s, ready draws for 60 s (under load, 1 s beyond the oldest unsaved write or outage), reads for 35 to 120 s, and the last 8,192 saved records or those of the last second. It grows with unresolved
 writes and findings, and by 16 bytes for each draw's id. Under load, a copy that precedes its original's loss by over a second is forgotten, unless a gateway is paused. Such a copy could only be suspected.
 
 ## The verdicts that were false or missing
@@ -121,10 +121,4 @@ The first version still proved three kinds of finding for correct apps, and pass
 | A bet that is recorded after its draw has expired | Suspected. Each scope keeps the last readiness of its expired draws, and its count of draws, in 24 bytes. | Counting it as unchecked, which would make an overloaded run inconclusive. |
 | A write that the app cancels while `delay_receipt` holds it | A cancellation. It was a proven `abandoned_write`, since its entry looked like that of `lose_response`. | |
 
-No design removes the remaining cases, because the same requests are the only evidence of a defect:
-
-- **Tasks with one key.** A loop of n attempts sends what n tasks send that each give up at their first refusal. No count and no doubled `Retry-After` separates them.
-  The roulette's `tight_loop` passes all of its tests, so suspecting such attempts would let it pass the run.
-- **A lookup after another player's equal record.** A loss, an equal record and a later page are also what every app sends that retries under a new key and then reads its hand.
-  Suspecting that would leave no `duplicate_write` proven for an app that reads its log. Nor is such a lookup sound: after `drop_request` it finds the other player's record, and takes it for its own.
-- **A key's only draw or only heartbeat.** A bet for a hand that is never drawn is what the card game's `late_bet` sends, and a single heartbeat is what an abandoned payout looks like.
+Three kinds of correct app still got a proven finding after that review. [Assumptions](trace-assumptions.md) has them, and replaces the first two rows above.

@@ -1,0 +1,45 @@
+# Facts that only the app knows
+
+## Problem
+
+A proven finding must hold however the open facts are resolved. After [the checker's review](trace-checker.md), these correct apps still got one, because each sends exactly the requests of a defective app:
+
+| Correct app | Finding | The defective app with the same requests |
+|---|---|---|
+| Tasks share an idempotency key, and all but one give up at their first refusal. | `retry_storm` | A loop. No count and no doubled `Retry-After` separates them. |
+| A writer looks up its lost write after another player has saved an equal record. | `duplicate_write` | It retries under a new key, and then reads its hand. |
+| A key has one heartbeat, or two equal ones. | `abandoned_write`, `duplicate_write` | It abandons or repeats a payout. |
+| A bet is for the next hand, which is never drawn. | `bet_after_draw` | It takes bets until the draw is ready. |
+
+The review's conclusion was that no design removes them. That was wrong: it only considered rules on the requests. Writing the tests showed two more cases of the second row, a lookup through a stream and a cancelled write.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Keep them proven, and list them as limits | A correct app fails `--fail-on-findings`, and a limit is no fix. |
+| More heuristics: recurring records, a key's other draws, conflicting members of `data` | These existed. Each left a smallest correct app that it missed. They are deleted. |
+| Prove a loop by `age_ms` of `Wildgate-Call` | Tasks that start within one timer tick have the same call start, so it is not exact. |
+| Put the assumptions into the presets | Most users run a preset, so the false findings would stay. |
+| One switch for all four | An app with heartbeats could then prove no late bet. |
+| **Suspect them, unless `Wildgate-Operation`, `scope` or an entry of `assume` states the fact** | Chosen. The open fact names the header and the setting. |
+
+Without a declaration, a duplicate stays proven if it has a draw, whose id is unique, or if nothing served its lost bet: the app has then either repeated or abandoned that bet.
+
+## Cost
+
+This is a real loss of default strictness. With no header and no setting, `bet_after_draw` and `retry_storm` are never proven, and `duplicate_write` is only suspected for an app that reads its log.
+Such a run says so in its summary, and passes unless a test fails or `--fail-on-findings=suspected` is set.
+
+| Defect of an example | Without a declaration | Now |
+|---|---|---|
+| Card game `no_key`, `new_key` | Suspected, and the test fails | They send an operation, and are proven. |
+| Card game `late_bet` | Suspected, and the test fails | Proven with the game's `scenario.toml` |
+| Roulette `tight_loop` | Suspected, and every test passes | The roulette's client sends an operation, so it is proven. |
+
+The regression tests of the findings run with all four assumptions, which can only add proven findings. One of them, whose app repeats equal bets on purpose, failed that way, and runs without.
+
+## The hole cards' `needless_allow_late`
+
+The correct hole cards had this suspected finding in 19 of 20 seeds. The rule was right. One test played a cheating dealer by passing a public `round` to `submit_draw`, which means "resend", so the SDK set `allow_late`
+on a first attempt. The test now gets its late draw from `expire_round`.
