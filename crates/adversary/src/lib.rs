@@ -9,6 +9,6 @@ mod late_batches;
 mod participant;
 mod producer_deadline;
 
-pub use behaviors::ResponseForger;
+pub use behaviors::{HistoryForger, ResponseForger};
 pub use counters::BehaviorCounters;
 pub use participant::Participant;

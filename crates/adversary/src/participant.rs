@@ -12,7 +12,7 @@ use wildgate_types::{Behavior, BlsSignature, Digest, Height, History, Hostility,
 
 use crate::attack::{Attack, AttackContext, AttackEffects};
 use crate::behaviors::{create_attack, withhold_shards};
-use crate::{BehaviorCounters, ResponseForger};
+use crate::{BehaviorCounters, HistoryForger, ResponseForger};
 
 /// Gives the stages the voting key that the replica owns.
 struct SharedSigner(Arc<dyn ShareSigner>);
@@ -109,6 +109,13 @@ impl Participant {
     /// The source of false HTTP answers, while `lie_to_clients` is in force.
     pub fn get_response_forger(&self) -> Option<ResponseForger> {
         self.has_behavior(Behavior::LieToClients).then(|| ResponseForger::new(self.counters.clone()))
+    }
+
+    /// What alters each `HistoryResponse`, while `silent` or `forge_checkpoints` is in force.
+    pub fn get_history_forger(&self) -> Option<HistoryForger> {
+        let mut behaviors = [Behavior::Silent, Behavior::ForgeCheckpoints].into_iter();
+        let behavior = behaviors.find(|&behavior| self.has_behavior(behavior))?;
+        Some(HistoryForger { behavior, counters: self.counters.clone() })
     }
 
     /// Passes the contents of a `ShardResponse` through the behaviors. `None` means no response.

@@ -17,8 +17,8 @@ use wildgate_node::receipt_file::{has_last_receipt, read_receipt_height};
 use wildgate_payload::restore_payload;
 use wildgate_storage::{LogChain, LogReader, StorageError};
 use wildgate_types::{
-    BatchHeader, Blob, Block, BlockData, CommitProof, Committee, Digest, Height, Peer, ProducerId, Recovery,
-    ValidatorIndex,
+    BatchHeader, Blob, Block, BlockData, CommitProof, Committee, Digest, Height, History, Peer, ProducerId,
+    Recovery, ValidatorIndex,
 };
 
 use crate::Promise;
@@ -321,7 +321,10 @@ impl NetworkLogs for LocalLogs {
     }
 
     fn read_block(&self, height: Height) -> Option<Block> {
-        self.longest.read_block(height)
+        // A log lacks its old blocks after a join, and loses its sealed ones if it is wiped during the audit.
+        let logs = self.logs.iter().filter(|log| self.heads.iter().any(|head| head.owner == log.owner));
+        let mut other_blocks = logs.filter_map(|log| log.reader.read_block(height));
+        self.longest.read_block(height).or_else(|| other_blocks.next())
     }
 
     fn get_receipt_height(&self) -> Height {

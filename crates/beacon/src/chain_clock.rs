@@ -1,5 +1,8 @@
 //! The chain's clock: the round that the writers' headers state, as a function of the blocks alone.
 
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use wildgate_types::{Block, Height, Round};
 
 use crate::{MAX_AGE_PERIOD_COUNT, RoundPolicy};
@@ -21,6 +24,16 @@ pub struct ChainClock {
 impl ChainClock {
     pub(crate) fn new(policy: RoundPolicy) -> Self {
         Self { policy, round: Round(0), change_height: Height(0), reading_height: None }
+    }
+
+    pub(crate) fn encode_state(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        let Self { policy: _, round, change_height, reading_height } = self;
+        (round, change_height, reading_height).serialize(writer)
+    }
+
+    pub(crate) fn decode_state(policy: RoundPolicy, reader: &mut impl io::Read) -> io::Result<Self> {
+        let (round, change_height, reading_height) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { policy, round, change_height, reading_height })
     }
 
     pub fn get_round(&self) -> Round {

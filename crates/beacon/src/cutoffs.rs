@@ -4,8 +4,10 @@
 //! from the operators' answers after it has verified the draw's commit. No validator's claim enters it.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use wildgate_types::{BatchHeader, Cutoff, DrawNotice, PageStore, PagedMap, Position, ProducerId, Round};
 
 use crate::uncovered_batches::{UncoveredBatch, UncoveredBatches};
@@ -22,6 +24,21 @@ pub(crate) struct DrawCutoffs {
 impl DrawCutoffs {
     pub fn new(store: Option<Arc<dyn PageStore>>) -> Self {
         Self { runs: PagedMap::new(store.clone()), uncovered: BTreeMap::new(), store }
+    }
+
+    pub fn encode_state(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        let Self { runs, uncovered, store: _ } = self;
+        runs.encode_entries(writer)?;
+        Vec::from_iter(uncovered.keys()).serialize(writer)?;
+        uncovered.values().try_for_each(|batches| batches.0.encode_entries(writer))
+    }
+
+    pub fn decode_state(store: Option<Arc<dyn PageStore>>, reader: &mut impl io::Read) -> io::Result<Self> {
+        let (runs, mut uncovered) = (PagedMap::decode_entries(store.clone(), reader)?, BTreeMap::new());
+        for producer in Vec::<ProducerId>::deserialize_reader(reader)? {
+            uncovered.insert(producer, UncoveredBatches(PagedMap::decode_entries(store.clone(), reader)?));
+        }
+        Ok(Self { runs, uncovered, store })
     }
 
     /// Adds a batch whose cutoff is known at its commit.

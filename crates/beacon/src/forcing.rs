@@ -5,9 +5,10 @@
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use wildgate_types::{BatchHeader, ForcedOutcome, Position};
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ForcedOutcomes {
     /// By record key: the instructions that no draw has used.
     pub pending: BTreeMap<String, ForcedOutcome>,

@@ -6,6 +6,7 @@
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -86,6 +87,40 @@ impl BeaconLedger {
             cutoffs: DrawCutoffs::new(store),
             forced: ForcedOutcomes::default(),
         }
+    }
+
+    /// Writes all that the blocks have determined. Equal chains give equal bytes.
+    pub fn encode_state(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        (self.height, self.last_entry_height, self.candidate, self.shown_round, &self.forced)
+            .serialize(writer)?;
+        self.clock.encode_state(writer)?;
+        self.rounds.encode_entries(writer)?;
+        self.transitions.encode_entries(writer)?;
+        self.cutoffs.encode_state(writer)
+    }
+
+    pub fn decode_state(
+        committee: &Committee,
+        store: Option<Arc<dyn PageStore>>,
+        reader: &mut impl io::Read,
+    ) -> io::Result<Self> {
+        let Self { format_version, parameters, policy, .. } = Self::new(committee);
+        let (height, last_entry_height, candidate, shown_round, forced) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            clock: ChainClock::decode_state(policy, reader)?,
+            rounds: PagedMap::decode_entries(store.clone(), reader)?,
+            transitions: PagedMap::decode_entries(store.clone(), reader)?,
+            cutoffs: DrawCutoffs::decode_state(store, reader)?,
+            format_version,
+            parameters,
+            policy,
+            height,
+            last_entry_height,
+            candidate,
+            shown_round,
+            forced,
+        })
     }
 
     /// Takes each committed block, in height order. Its entries must have been verified.

@@ -31,7 +31,7 @@ impl UncoveredBatch {
 }
 
 #[derive(Clone, Debug)]
-pub(crate) struct UncoveredBatches(PagedMap<(Height, Position), UncoveredBatch>);
+pub(crate) struct UncoveredBatches(pub PagedMap<(Height, Position), UncoveredBatch>);
 
 impl UncoveredBatches {
     pub fn new(store: Option<Arc<dyn PageStore>>) -> Self {

@@ -13,9 +13,11 @@ use wildgate_node::{AddressBook, NodeFaults, get_unix_time_ms};
 use wildgate_payload::{Request, SealedPayload};
 use wildgate_producer::{BatchRounds, HeaderSigner, Producer, ProducerConfig, WriteQueue};
 use wildgate_transport::Transport;
-use wildgate_types::{BeaconMode, ByteArray, Height, NodeKeys, Peer, ProducerId, Round, Tuning};
+use wildgate_types::{
+    BeaconMode, ByteArray, Height, HistoryReply, NodeKeys, Peer, ProducerId, Round, Tuning,
+};
 
-use crate::driver::{ClientDriver, Clock, SealObserver, ShardServer, SharedQueue};
+use crate::driver::{ClientDriver, Clock, HistoryHandler, SealObserver, ShardServer, SharedQueue};
 use crate::shards::{CopyRequest, ShardFetcher};
 use crate::{
     ChainObserver, ClientStatus, ClockFile, LeaseState, ProducerPhase, Receipt, SharedReceipt, WriteError,
@@ -49,6 +51,7 @@ pub struct Client {
     transport: Transport,
     fetcher: ShardFetcher,
     shard_server: Arc<OnceLock<ShardServer>>,
+    history_handler: Arc<OnceLock<HistoryHandler>>,
     seal_observer: Arc<OnceLock<SealObserver>>,
 }
 
@@ -109,6 +112,7 @@ impl Client {
         let (rounds, round_receiver) = mpsc::channel(MAX_QUEUED_ROUND_COUNT);
         let (batch_rounds, batch_round_receiver) = mpsc::channel(1);
         let (shard_server, seal_observer) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()));
+        let history_handler = Arc::new(OnceLock::new());
         let beacon_mode = committee.get_parameters().beacon_mode;
         let driver = ClientDriver {
             committee,
@@ -117,6 +121,7 @@ impl Client {
             transport: transport.clone(),
             fetcher: fetcher.clone(),
             shard_server: shard_server.clone(),
+            history_handler: history_handler.clone(),
             seal_observer: seal_observer.clone(),
             queue: queue.clone(),
             observer,
@@ -140,8 +145,17 @@ impl Client {
             transport,
             fetcher,
             shard_server,
+            history_handler,
             seal_observer,
         })
+    }
+
+    /// Passes the sender and the fields of each `Message::HistoryResponse` to `handle_response`, which must not block.
+    pub fn set_history_handler(
+        &self,
+        handle_response: impl Fn(Peer, u64, HistoryReply) + Send + Sync + 'static,
+    ) {
+        _ = self.history_handler.set(Box::new(handle_response));
     }
 
     /// Declares that the caller looks up each idempotency key before it queues a request, as a gateway does. The client

@@ -14,7 +14,7 @@ use wildgate_node::{get_confirmed_time_ms, get_unix_time_ms};
 use wildgate_payload::{Request, SealError, SealedPayload, seal_batch};
 use wildgate_producer::{BatchRounds, Producer, ProducerOutput, QueueAccess, SealedWrites, WriteQueue};
 use wildgate_transport::{EventReceiver, RoundTripSampler, Transport, TransportEvent};
-use wildgate_types::{Committee, Message, Peer, Round};
+use wildgate_types::{Committee, HistoryReply, Message, Peer, Round};
 
 use crate::pending_receipt::send_receipts;
 use crate::shards::{CopyRequest, PeerRequest, ShardFetcher, ShardRequest};
@@ -24,6 +24,8 @@ use crate::{ChainEvent, ClientStatus, ClockFile, LeaseState, ProducerPhase, Rece
 pub type ChainObserver = Box<dyn FnMut(ChainEvent) + Send>;
 
 pub(crate) type ShardServer = Box<dyn Fn(CopyRequest) + Send + Sync>;
+
+pub(crate) type HistoryHandler = Box<dyn Fn(Peer, u64, HistoryReply) + Send + Sync>;
 
 pub(crate) type SealObserver = Box<dyn Fn(&[Request], &SealedPayload) + Send + Sync>;
 
@@ -62,6 +64,7 @@ pub(crate) struct ClientDriver {
     pub transport: Transport,
     pub fetcher: ShardFetcher,
     pub shard_server: Arc<OnceLock<ShardServer>>,
+    pub history_handler: Arc<OnceLock<HistoryHandler>>,
     pub seal_observer: Arc<OnceLock<SealObserver>>,
     pub queue: Arc<SharedQueue>,
     pub observer: ChainObserver,
@@ -144,6 +147,11 @@ impl ClientDriver {
             }
             TransportEvent::Message(peer, Message::PayloadRequest { request_id, height, batch_index }) => {
                 self.queue_copy_request(CopyRequest::Payload { peer, request_id, height, batch_index });
+            }
+            TransportEvent::Message(sender, Message::HistoryResponse { request_id, reply }) => {
+                if let Some(handle_response) = self.history_handler.get() {
+                    handle_response(sender, request_id, reply);
+                }
             }
             TransportEvent::Message(sender, message) => self.producer.handle_message(now, sender, message),
             TransportEvent::Connected(Peer::Validator(index)) => self.producer.handle_connected(now, index),

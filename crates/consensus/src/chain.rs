@@ -1,8 +1,10 @@
 //! The state that the committed chain determines, and the rules for a block's contents.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use wildgate_beacon::{AttestationPool, BeaconLedger, ChainClock, EntryError, verify_entries};
 use wildgate_types::limits::{MAX_BLOCK_BATCH_COUNT, MAX_BLOCK_BEACON_ENTRY_COUNT, MAX_BLOCK_PAYLOAD_BYTES};
 use wildgate_types::{
@@ -13,7 +15,7 @@ use wildgate_types::{
 use crate::schedule::{Schedule, get_epoch_start, get_schedule_seed};
 
 /// The end of one producer's stream. Generation 0 has no batches.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ProducerCursor {
     pub next: BatchNumber,
     /// The hash of the last batch header.
@@ -94,6 +96,21 @@ impl ChainState {
             ledger: BeaconLedger::with_store(&committee, store),
             committee,
         }
+    }
+
+    pub(crate) fn encode_state(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        (self.height, self.hash, self.next_position, &self.cursors).serialize(writer)?;
+        self.ledger.encode_state(writer)
+    }
+
+    pub(crate) fn decode_state(
+        committee: Arc<Committee>,
+        store: Option<Arc<dyn PageStore>>,
+        reader: &mut impl io::Read,
+    ) -> io::Result<Self> {
+        let (height, hash, next_position, cursors) = BorshDeserialize::deserialize_reader(reader)?;
+        let ledger = BeaconLedger::decode_state(&committee, store, reader)?;
+        Ok(Self { committee, height, hash, next_position, cursors, ledger })
     }
 
     pub fn get_committee(&self) -> &Arc<Committee> {

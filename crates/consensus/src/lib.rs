@@ -11,6 +11,7 @@ mod block_pacer;
 mod budgets;
 mod certificates;
 mod chain;
+mod checkpoint;
 mod collector;
 mod context;
 mod deferral;
@@ -42,6 +43,7 @@ mod view;
 mod voter;
 
 pub use chain::{BlockError, ChainState, ProducerCursor};
+pub use checkpoint::{Checkpoint, CheckpointTally};
 pub use collector::ShareCollector;
 pub use draft::MAX_UNCERTIFIED_COPY_COUNT;
 pub use group_commit::GroupCommit;

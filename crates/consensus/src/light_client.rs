@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use wildgate_types::{
-    Block, CertificateError, CommittedSegment, Committee, Height, PageStore, QuorumCertificate, SegmentError,
-    SyncInfo, TimeoutCertificate, ValidatorIndex, Verified, View, VoteData,
+    Block, CertificateError, CommittedSegment, Committee, Height, QuorumCertificate, SegmentError, SyncInfo,
+    TimeoutCertificate, ValidatorIndex, Verified, View, VoteData,
 };
 
 use crate::chain::{BlockError, ChainState};
@@ -32,13 +32,12 @@ pub struct LightClient {
 
 impl LightClient {
     pub fn new(committee: Arc<Committee>) -> Self {
-        Self::with_store(committee, None)
+        Self::from_chain(ChainState::new(committee), View::default())
     }
 
-    /// See [`ChainState::with_store`].
-    pub fn with_store(committee: Arc<Committee>, store: Option<Arc<dyn PageStore>>) -> Self {
-        let sync_info = SyncInfo::create_genesis(&committee);
-        let (chain, view) = (ChainState::with_store(committee, store), View::default());
+    /// Continues a trusted `chain`, whose last block is from `view` or a later one.
+    pub fn from_chain(chain: ChainState, view: View) -> Self {
+        let sync_info = SyncInfo::create_genesis(chain.get_committee());
         Self { leader: chain.compute_leader(view), chain, view, outgoing: None, sync_info }
     }
 

@@ -82,7 +82,7 @@ fn compute_tuning(settings: &Settings, cores_per_machine: Option<u16>) -> Tuning
     let core_count = cores_per_machine.unwrap_or(DEFAULT_CORES_PER_MACHINE);
     let tuning = Tuning::new(settings.placement.count_validators(0, validator_count), core_count.into());
     let leader_interval = BASE_BLOCK_INTERVAL + Tuning::compute_leader_time(validator_count.into());
-    Tuning { block_interval: tuning.block_interval.max(leader_interval) }
+    Tuning { block_interval: tuning.block_interval.max(leader_interval), ..tuning }
 }
 
 /// `port` is that of the first gateway, if the user has chosen it.

@@ -12,7 +12,7 @@ use wildgate_client::{LeaseState, ProducerPhase};
 use wildgate_node::progress::report_progress;
 use wildgate_payload::DecodedBatch;
 use wildgate_server::Store;
-use wildgate_storage::StorageError;
+use wildgate_storage::{LogReader, StorageError};
 use wildgate_types::Height;
 
 use crate::identity::{IndexUpdate, SavedRequest};
@@ -79,6 +79,7 @@ impl Indexer {
         };
         let index = self.retry_disk_operation(None, open_index).await?;
         self.wait_for_fence().await?;
+        self.wait_for_blocks().await;
         let index = self.discard_foreign_index(index).await?;
         loop {
             let status = self.gateway.client.get_status();
@@ -203,6 +204,16 @@ impl Indexer {
             self.set_pending("waiting for the validators to commit its fence".to_owned());
         }
         Ok(status.wait_for(|status| status.phase != ProducerPhase::Fencing).await?.committed_height)
+    }
+
+    /// After a join, the blocks below the checkpoint arrive in the background.
+    async fn wait_for_blocks(&self) {
+        let lacks_blocks =
+            |reader: &LogReader| reader.get_first_height() > reader.get_floors().block_height.max(Height(1));
+        while let Some(reader) = self.gateway.log.get_reader().filter(lacks_blocks) {
+            self.set_pending(format!("fetching the blocks below height {}", reader.get_first_height()));
+            tokio::time::sleep(UPDATE_INTERVAL).await;
+        }
     }
 
     /// Repeats `operation` while the disk fails it, and answers reads and retries meanwhile.
@@ -343,7 +354,9 @@ impl Indexer {
 
 /// The height up to which the log has stored every payload above `indexed_height`.
 fn find_complete_height(gateway: &Gateway, indexed_height: Height) -> Height {
-    let Some(reader) = gateway.log.get_reader() else { return indexed_height };
+    let Some(reader) = gateway.log.get_reader().filter(LogReader::has_all_blocks) else {
+        return indexed_height;
+    };
     let stored_height = reader.get_committed_height();
     let missing_height = reader.list_missing_heights(indexed_height.get_next(), 1).pop();
     missing_height.map_or(stored_height, |height| Height(height.0 - 1))

@@ -7,6 +7,7 @@
 mod activity;
 mod admission;
 mod divergence;
+mod history;
 mod http_threads;
 mod identity;
 mod indexer;
@@ -47,8 +48,9 @@ use futures::FutureExt;
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
+use wildgate_checkpoint::{HistoryFetcher, Maintenance, RestoredChain};
 use wildgate_client::{ChainEvent, ChainObserver, Client, ClientConfig, ClockFile};
-use wildgate_consensus::LightClient;
+use wildgate_consensus::{Checkpoint, LightClient};
 use wildgate_node::receipt_file::{RECEIPT_FILE_NAME, ReceiptFile};
 use wildgate_node::{
     AppRecorder, BLOCKING_THREAD_KEEP_ALIVE, HttpAccess, NodeConfig, NodeContext, NodeReport,
@@ -58,8 +60,7 @@ use wildgate_payload::seal_batch;
 use wildgate_server::{
     ChainIndex, ReadLimits, WaitingRequest, WriteRoute, build_read_router, serve_with_writes, trace_app_reads,
 };
-use wildgate_storage::PageFile;
-use wildgate_types::{Block, Committee, PageStore, Peer};
+use wildgate_types::{Block, Peer};
 
 use crate::activity::ActivityLog;
 use crate::admission::WriteAdmitter;
@@ -103,11 +104,14 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
     http_runtimes.iter().for_each(|runtime| drop(runtime.spawn(wildgate_server::detect_suspensions())));
     let read_limits = start_read_runtime(core_count)?;
     let data_dir = config.data_dir.clone();
+    let (retention, log_maintenance) =
+        (faults.borrow().retention, Maintenance::new(&config, committee.clone(), faults.clone()));
+    let restored = history::restore_log(&config, &committee, retention).await?;
     let request_faults = RequestFaults::new(&config, faults, recorder, ActivityLog::new())?;
     let crash_height = trace_config.crash_height;
     let gateway = start_gateway(
         config,
-        committee,
+        restored,
         report,
         core_count,
         &read_limits.runtime,
@@ -115,6 +119,11 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
         WriteTracer::new(trace_config),
     )?;
     let gateway = Arc::new(gateway);
+    let fetcher =
+        HistoryFetcher::new(committee, gateway.producer.into(), gateway.client.get_transport().clone());
+    let log_maintenance =
+        read_limits.runtime.spawn(log_maintenance.maintain_log(gateway.log.clone(), fetcher.clone()));
+    gateway.client.set_history_handler(move |sender, id, reply| fetcher.handle_response(sender, id, reply));
     read_limits.runtime.spawn(maintenance::fetch_missing_payloads(gateway.clone()));
     read_limits.runtime.spawn(stored_draws::request_stored_rounds(gateway.clone()));
     read_limits.runtime.spawn(gateway.labels.clone().follow_log(gateway.log.clone()));
@@ -155,19 +164,21 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
         result = supersession => result,
         result = divergence => result,
         result = termination => result,
+        damage = log_maintenance => Err(anyhow::anyhow!(damage?)),
     }
 }
 
-/// Restores the local log, and starts the client from its end.
+/// Starts the client from the end of `log`.
 fn start_gateway(
     config: NodeConfig,
-    committee: Arc<Committee>,
+    (log, chain): (LocalLog, RestoredChain),
     report: watch::Sender<NodeReport>,
     core_count: usize,
     read_runtime: &Handle,
     request_faults: Arc<RequestFaults>,
     write_tracer: WriteTracer,
 ) -> anyhow::Result<Gateway> {
+    let committee = chain.state.chain.get_committee().clone();
     let recorder = request_faults.get_recorder().clone();
     let create_router = || WriteRouter::new(&config.http_access, request_faults.faults.clone());
     let router = (config.gateway_count > 1).then(create_router).transpose()?;
@@ -185,13 +196,10 @@ fn start_gateway(
     let Peer::Producer(producer) = identity else {
         anyhow::bail!("the identity of a gateway is {identity}; expected a producer");
     };
-    let store: Arc<dyn PageStore> = Arc::new(PageFile::new(&data_dir));
-    let chain_index = Arc::new(ChainIndex::with_store(committee.clone(), Some(store.clone())));
-    let mut light_client = LightClient::with_store(committee.clone(), Some(store));
-    let log = Arc::new(LocalLog::open(&data_dir, committee.get_network_id(), is_launch_complete, |block| {
-        light_client.apply_trusted_block(block).expect("the log commits only blocks that extend its chain");
-        chain_index.append_block(block);
-    })?);
+    let (log, RestoredChain { state: Checkpoint { chain, totals }, store, view }) = (Arc::new(log), chain);
+    let chain_index =
+        Arc::new(ChainIndex::from_state(committee.clone(), totals, chain.get_ledger().clone(), Some(store)));
+    let light_client = LightClient::from_chain(chain, view);
     let trust_validator = |index: wildgate_types::ValidatorIndex| -> anyhow::Result<_> {
         let address = addresses.validators.get(index.to_usize());
         let address =

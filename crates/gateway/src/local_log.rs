@@ -10,12 +10,12 @@ use std::sync::Arc;
 
 use anyhow::Context as _;
 use parking_lot::{Mutex, RwLock};
+use wildgate_checkpoint::{MaintainedLog, RestoredChain, open_log};
 use wildgate_client::Commit;
 use wildgate_node::node_process::StorageDamage;
-use wildgate_node::progress::report_progress;
-use wildgate_storage::{LOG_FILE_NAME, Log, LogReader, StorageError};
+use wildgate_storage::{LOG_FILE_NAME, Log, LogReader, SharedLog, StorageError};
 use wildgate_types::{
-    Blob, Block, BlockData, CommitProof, Digest, Height, History, LogRecord, StoredPayload,
+    Blob, Block, BlockData, CommitProof, Committee, Digest, Height, History, LogRecord, StoredPayload,
 };
 
 /// What the commits in memory hold.
@@ -47,16 +47,12 @@ impl LocalLog {
     /// Unless `is_launch_complete`, a file that cannot be created is an error, so that the launch fails at once.
     pub fn open(
         directory: &Path,
-        network_id: Digest,
+        committee: &Arc<Committee>,
         is_launch_complete: bool,
-        mut visit_block: impl FnMut(&Block),
-    ) -> Result<Self, StorageError> {
-        let mut is_empty = true;
-        let result = Log::open_and_visit(directory, network_id, |block| {
-            is_empty = false;
-            visit_block(block);
-            report_progress();
-        });
+    ) -> Result<(Self, RestoredChain), StorageError> {
+        let mut chain = RestoredChain::new(directory, committee);
+        let result = open_log(directory, &mut chain, |_| {});
+        let is_empty = chain.state.chain.get_height() == Height(0);
         let log = match result {
             Err(StorageError::Io { cause, .. })
                 if is_launch_complete
@@ -67,14 +63,19 @@ impl LocalLog {
             }
             result => Some(result?),
         };
-        Ok(Self {
+        let log = Self {
             directory: directory.to_owned(),
-            network_id,
+            network_id: committee.get_network_id(),
             reader: RwLock::new(log.as_ref().map(Log::get_reader)),
             writer: Mutex::new(log),
             unwritten: Mutex::default(),
             placeholder_heights: Mutex::default(),
-        })
+        };
+        Ok((log, chain))
+    }
+
+    pub fn into_writer(self) -> Option<Log> {
+        self.writer.into_inner()
     }
 
     /// Reads only what has been written.
@@ -125,7 +126,8 @@ impl LocalLog {
     }
 
     pub fn fsync_file(&self) -> Result<(), StorageError> {
-        self.use_writer(Log::fsync_file)
+        self.use_writer(Log::fsync_file)?;
+        self.get_reader().map_or(Ok(()), |reader| reader.fsync_sealed_data())
     }
 
     /// Replays the log if a write has failed. Until then every write fails at once.
@@ -137,6 +139,7 @@ impl LocalLog {
                 reader.is_some() || height == Height(0),
                 StorageDamage(format!("another process created {LOG_FILE_NAME}, with height {height}"))
             );
+            let floors = reader.as_ref().map(LogReader::get_floors).unwrap_or_default();
             // The commits that were written before are no longer in memory.
             let previous_height = reader.map_or(Height(0), |reader| reader.get_committed_height());
             anyhow::ensure!(
@@ -145,6 +148,7 @@ impl LocalLog {
                     "the height of {LOG_FILE_NAME} fell from {previous_height} to {height}"
                 ))
             );
+            log.apply_floors(floors)?;
             *self.reader.write() = Some(log.get_reader());
             *self.writer.lock() = Some(log);
         }
@@ -210,6 +214,22 @@ impl LocalLog {
         let index = height.0.checked_sub(commit.segment.blocks.first()?.get_height().0)?;
         Some(read(commit, index as usize))
     }
+}
+
+impl SharedLog for LocalLog {
+    fn with_log<T>(&self, operation: impl FnOnce(&mut Log) -> T) -> Result<T, StorageError> {
+        let result = self.writer.lock().as_mut().map(operation);
+        result.ok_or_else(|| StorageError::Failed { path: self.directory.join(LOG_FILE_NAME) })
+    }
+}
+
+impl MaintainedLog for LocalLog {
+    fn get_reader(&self) -> Option<LogReader> {
+        self.get_reader()
+    }
+
+    /// `fetch_missing_payloads` polls for missing data.
+    fn request_repair(&self) {}
 }
 
 impl History for LocalLog {

@@ -17,7 +17,7 @@ use crate::state::Gateway;
 
 /// Each write has an fsync. No record depends on it, but an audit without the leader's log needs the last proofs.
 const WRITE_INTERVAL: Duration = Duration::from_millis(250);
-/// Each attempt replays the whole log.
+/// Each attempt replays the active file.
 const REOPEN_INTERVAL: Duration = Duration::from_secs(2);
 /// Writes are refused while the disk is this far behind.
 const MAX_UNWRITTEN_PAYLOAD_BYTES: usize = 256 << 20;
@@ -64,7 +64,8 @@ pub(crate) async fn write_log(gateway: Arc<Gateway>) -> anyhow::Result<()> {
 pub(crate) async fn write_log_on_sigterm(gateway: Arc<Gateway>) -> anyhow::Result<()> {
     signal(SignalKind::terminate())?.recv().await;
     gateway.log.reopen_failed_writer()?;
-    Ok(gateway.log.write_records(&[])?)
+    gateway.log.write_records(&[])?;
+    Ok(gateway.log.get_reader().map_or(Ok(()), |reader| reader.fsync_sealed_data())?)
 }
 
 /// Fetches the batches of other writers, and any that the log has lost.

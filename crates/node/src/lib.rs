@@ -159,6 +159,8 @@ pub struct NodeFaults {
     pub requests: Vec<RequestFault>,
     /// Where each gateway runs now, for a gateway that is not the only one. An adoption changes it.
     pub gateway_urls: Vec<String>,
+    /// Nodes do not store it, so it must never decrease.
+    pub retention: wildgate_types::Retention,
 }
 
 /// Applies to what the node sends. A two-way partition is set on both sides.

@@ -8,21 +8,11 @@ use parking_lot::{RwLock, RwLockReadGuard};
 use tokio::sync::{Notify, watch};
 use wildgate_api::Problem;
 use wildgate_beacon::BeaconLedger;
-use wildgate_types::{Block, Committee, Height, PageStore, Position, ValidatorIndex, View};
+use wildgate_types::{Block, ChainTotals, Committee, Height, PageStore, Position, ValidatorIndex, View};
 
 use crate::signer_counts::SignerCounts;
 use crate::view_history::ViewHistory;
 use crate::{Readiness, Store};
-
-/// The index has one entry per this many heights, and readers search the blocks in between.
-const SPAN_HEIGHT_COUNT: u64 = 128;
-
-/// The records and draws up to the end of one span.
-#[derive(Clone, Copy, Default)]
-struct Totals {
-    record_count: u64,
-    draw_count: u64,
-}
 
 /// 16 bytes per span of heights, and the beacon ledger.
 pub struct ChainIndex {
@@ -35,9 +25,7 @@ pub struct ChainIndex {
 }
 
 pub(crate) struct IndexState {
-    committed_height: Height,
-    /// By span; never empty. Span 0 is height 0 alone, and the last one ends at `committed_height`.
-    totals: Vec<Totals>,
+    totals: ChainTotals,
     pub ledger: BeaconLedger,
     pub view: View,
     pub leader: Option<ValidatorIndex>,
@@ -47,15 +35,20 @@ pub(crate) struct IndexState {
 impl ChainIndex {
     /// An index at height 0 that is not ready.
     pub fn new(committee: Arc<Committee>) -> Self {
-        Self::with_store(committee, None)
+        Self::from_state(committee.clone(), ChainTotals::default(), BeaconLedger::new(&committee), None)
     }
 
-    /// Moves all but the recent history to `store`.
-    pub fn with_store(committee: Arc<Committee>, store: Option<Arc<dyn PageStore>>) -> Self {
+    /// Continues from `totals` and `ledger`, which are of one height. Moves all but the recent views to `store`.
+    pub fn from_state(
+        committee: Arc<Committee>,
+        totals: ChainTotals,
+        ledger: BeaconLedger,
+        store: Option<Arc<dyn PageStore>>,
+    ) -> Self {
+        let committed_height = watch::Sender::new(totals.get_height());
         let state = IndexState {
-            committed_height: Height(0),
-            totals: vec![Totals::default()],
-            ledger: BeaconLedger::with_store(&committee, store.clone()),
+            totals,
+            ledger,
             view: View::default(),
             leader: None,
             view_history: ViewHistory::new(store),
@@ -65,7 +58,7 @@ impl ChainIndex {
             state: RwLock::new(state),
             readiness: RwLock::new(Readiness::CatchingUp("starting".to_owned())),
             readiness_replaced: Notify::new(),
-            committed_height: watch::Sender::new(Height(0)),
+            committed_height,
             signer_counts: SignerCounts::default(),
         }
     }
@@ -77,16 +70,7 @@ impl ChainIndex {
     /// Appends the block at the height after `get_committed_height`.
     pub fn append_block(&self, block: &Block) {
         let mut state = self.state.write();
-        assert_eq!(
-            block.get_height(),
-            state.get_committed_height().get_next(),
-            "blocks are appended in order"
-        );
-        let draw_count: u64 = block.list_headers().map(|header| u64::from(header.draw_count)).sum();
-        let draw_count = state.get_totals().draw_count + draw_count;
-        state.committed_height = block.get_height();
-        state.totals.truncate(locate_span(block.get_height()));
-        state.totals.push(Totals { record_count: block.get_end_position().0, draw_count });
+        state.totals.append_block(block);
         state.ledger.append_block(block);
         drop(state);
         self.committed_height.send_replace(block.get_height());
@@ -141,7 +125,7 @@ impl ChainIndex {
     }
 
     pub fn get_record_count(&self) -> u64 {
-        self.read_state().get_totals().record_count
+        self.read_state().get_record_count()
     }
 
     /// The committed height, and the record count at that height.
@@ -152,15 +136,12 @@ impl ChainIndex {
 
     /// A few heights, among which is that of the block that contains `position`.
     pub(crate) fn find_record_heights(&self, position: Position) -> Option<RangeInclusive<u64>> {
-        self.read_state().find_first_span(|totals| totals.record_count > position.0)
+        self.read_state().totals.find_record_heights(position)
     }
 
     /// The first height after `height` whose span contains a draw.
     pub(crate) fn find_next_draw_candidate(&self, height: Height) -> Option<Height> {
-        let (state, next_height) = (self.read_state(), height.get_next());
-        let draw_count = state.totals.get(locate_span(next_height) - 1)?.draw_count;
-        let span = state.find_first_span(|totals| totals.draw_count > draw_count)?;
-        (next_height.0 <= *span.end()).then(|| next_height.max(Height(*span.start())))
+        self.read_state().totals.find_next_draw_candidate(height)
     }
 
     /// Changes after each appended block.
@@ -186,28 +167,12 @@ impl ChainIndex {
 
 impl IndexState {
     pub fn get_committed_height(&self) -> Height {
-        self.committed_height
+        self.totals.get_height()
     }
 
     pub fn get_record_count(&self) -> u64 {
-        self.get_totals().record_count
+        self.totals.get_record_count()
     }
-
-    fn get_totals(&self) -> Totals {
-        self.totals[self.totals.len() - 1]
-    }
-
-    /// `is_reached` must be monotonic in the height, and false for height 0.
-    fn find_first_span(&self, is_reached: impl Fn(&Totals) -> bool) -> Option<RangeInclusive<u64>> {
-        let index = self.totals.partition_point(|totals| !is_reached(totals));
-        let last_height = index as u64 * SPAN_HEIGHT_COUNT;
-        (index < self.totals.len())
-            .then(|| last_height + 1 - SPAN_HEIGHT_COUNT..=last_height.min(self.committed_height.0))
-    }
-}
-
-fn locate_span(height: Height) -> usize {
-    height.0.div_ceil(SPAN_HEIGHT_COUNT) as usize
 }
 
 #[cfg(test)]

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::Rng;
-use wildgate_consensus::{ChainState, Restored};
+use wildgate_consensus::{ChainState, Checkpoint, Restored};
 use wildgate_types::{
-    Block, CommitProof, Committee, Digest, Height, History, LogRecord, QuorumCertificate, VotingState,
+    Block, CommitProof, CommittedSegment, Committee, Digest, Height, History, LogRecord, QuorumCertificate,
+    VotingState,
 };
 
 use crate::Generator;
@@ -23,8 +24,20 @@ pub enum DiskFault {
     Wipe,
 }
 
+/// The checkpoint from which the validator has joined.
+struct Base {
+    checkpoint: Vec<u8>,
+    height: Height,
+    hash: Digest,
+    /// The records that were stored together with it, which no rollback removes.
+    record_count: usize,
+    /// Those up to `height`; empty until they are restored.
+    blocks: Vec<Block>,
+}
+
 #[derive(Default)]
 pub(crate) struct SimulatedDisk {
+    base: Option<Base>,
     records: Vec<LogRecord>,
     synced_count: usize,
     /// These four hold indexes into `records`.
@@ -41,7 +54,9 @@ impl SimulatedDisk {
         let index = self.records.len();
         match &record {
             LogRecord::Block(block) => {
-                if block.get_height() > Height(1) && !self.blocks.contains_key(&block.get_parent()) {
+                if block.get_height() > self.get_base_height().get_next()
+                    && !self.blocks.contains_key(&block.get_parent())
+                {
                     return Err(format!("the block of rank {} precedes its parent in the log", block.rank));
                 }
                 self.blocks.entry(block.compute_hash()).or_insert(index);
@@ -70,11 +85,11 @@ impl SimulatedDisk {
     fn commit_blocks(&mut self, certificate: &QuorumCertificate) -> Option<()> {
         let mut hash = self.get_block(*self.blocks.get(&certificate.vote.block)?).get_parent();
         let mut indexes = Vec::new();
-        for _ in self.committed.len() + 1..certificate.vote.height.to_usize() {
+        for _ in self.get_committed_height().to_usize() + 1..certificate.vote.height.to_usize() {
             indexes.push(*self.blocks.get(&hash)?);
             hash = self.get_block(indexes[indexes.len() - 1]).get_parent();
         }
-        if indexes.is_empty() || (!self.committed.is_empty() && hash != self.committed_hash) {
+        if indexes.is_empty() || (self.get_committed_height() > Height(0) && hash != self.committed_hash) {
             return None;
         }
         self.committed.extend(indexes.into_iter().rev());
@@ -87,6 +102,82 @@ impl SimulatedDisk {
         block
     }
 
+    pub fn get_base_height(&self) -> Height {
+        self.base.as_ref().map_or(Height(0), |base| base.height)
+    }
+
+    pub fn has_blocks(&self) -> bool {
+        !self.blocks.is_empty()
+    }
+
+    pub fn get_committed_height(&self) -> Height {
+        Height(self.get_base_height().0 + self.committed.len() as u64)
+    }
+
+    /// Replaces the chain, and keeps the voting state.
+    pub fn install_checkpoint(
+        &mut self,
+        checkpoint: Vec<u8>,
+        commit: CommittedSegment,
+    ) -> Result<(), String> {
+        let (parent, CommitProof { child, certificate }) =
+            (commit.blocks[0].parent_certificate.vote, commit.proof);
+        let state = find_voting_state(&self.records).cloned().map(LogRecord::VotingState);
+        let blocks = commit.blocks.into_iter().chain([child]).map(LogRecord::Block);
+        let records: Vec<_> = blocks.chain([LogRecord::Commit(certificate)]).chain(state).collect();
+        let base = Base {
+            checkpoint,
+            height: parent.height,
+            hash: parent.block,
+            record_count: records.len(),
+            blocks: Vec::new(),
+        };
+        self.replace_content(Some(base), records)
+    }
+
+    fn replace_content(&mut self, base: Option<Base>, records: Vec<LogRecord>) -> Result<(), String> {
+        *self = Self {
+            committed_hash: base.as_ref().map(|base| base.hash).unwrap_or_default(),
+            base,
+            ..Self::default()
+        };
+        records.into_iter().try_for_each(|record| self.append_record(record))?;
+        self.sync_records();
+        Ok(())
+    }
+
+    /// `blocks` are the chain from height 1.
+    pub fn restore_blocks<'a>(&mut self, blocks: impl Iterator<Item = &'a Block>) {
+        if let Some(base) = &mut self.base {
+            base.blocks = blocks.take(base.height.to_usize()).cloned().collect();
+        }
+    }
+
+    /// The state at `height`, from `checkpoint` or else from genesis.
+    pub fn replay_blocks(
+        &self,
+        committee: &Arc<Committee>,
+        checkpoint: Option<&[u8]>,
+        height: Height,
+    ) -> Checkpoint {
+        let mut state = match checkpoint {
+            Some(bytes) => {
+                Checkpoint::decode_state(committee.clone(), None, bytes).expect("a validator encoded it")
+            }
+            None => Checkpoint::new(committee.clone(), None),
+        };
+        for height in state.chain.get_height().0 + 1..=height.0 {
+            state.append_block(&self.read_block(Height(height)).expect("the block is above the base"));
+        }
+        state
+    }
+
+    /// What the validator has stored when it sealed `height`. It is computed only when it is read.
+    pub fn build_checkpoint(&self, committee: &Arc<Committee>, height: Height) -> Vec<u8> {
+        self.replay_blocks(committee, self.base.as_ref().map(|base| &base.checkpoint[..]), height)
+            .encode_state()
+    }
+
     pub fn sync_records(&mut self) {
         self.synced_count = self.records.len();
     }
@@ -96,24 +187,23 @@ impl SimulatedDisk {
             DiskFault::Keep => return,
             DiskFault::PowerLoss if generator.random() => self.synced_count,
             DiskFault::PowerLoss => generator.random_range(self.synced_count..=self.records.len()),
-            DiskFault::Rollback => generator.random_range(0..=self.synced_count),
+            DiskFault::Rollback => generator
+                .random_range(self.base.as_ref().map_or(0, |base| base.record_count)..=self.synced_count),
             DiskFault::Wipe => 0,
         };
-        for record in std::mem::take(self).records.into_iter().take(kept_count) {
-            self.append_record(record).expect("each record was accepted after the same records before");
-        }
-        self.sync_records();
+        let Self { base, mut records, .. } = std::mem::take(self);
+        records.truncate(kept_count);
+        self.replace_content(base.filter(|_| fault != DiskFault::Wipe), records)
+            .expect("each record was accepted after the same records before");
     }
 
-    pub fn build_restored(&self, committee: Arc<Committee>) -> Restored {
-        let mut chain = ChainState::new(committee);
-        self.committed.iter().for_each(|&index| chain.append_block(self.get_block(index)));
+    pub fn build_restored(&self, chain: ChainState) -> Restored {
         let blocks = self.blocks.values().map(|&index| self.get_block(index));
         Restored {
             chain,
             voting_state: find_voting_state(&self.records).cloned(),
             uncommitted: blocks
-                .filter(|block| block.get_height().to_usize() > self.committed.len())
+                .filter(|block| block.get_height() > self.get_committed_height())
                 .cloned()
                 .collect(),
         }
@@ -153,6 +243,9 @@ impl History for SimulatedDisk {
     }
 
     fn read_block(&self, height: Height) -> Option<Block> {
-        self.committed.get(height.to_usize().checked_sub(1)?).map(|&index| self.get_block(index).clone())
+        match height.to_usize().checked_sub(self.get_base_height().get_next().to_usize()) {
+            Some(offset) => self.committed.get(offset).map(|&index| self.get_block(index).clone()),
+            None => self.base.as_ref()?.blocks.get(height.to_usize().checked_sub(1)?).cloned(),
+        }
     }
 }

@@ -21,6 +21,7 @@ pub struct Statistics {
     /// Summed over the saved batches, each with the latency of its oldest request.
     pub total_receipt_latency_us: u64,
     pub crashes: u64,
+    pub checkpoint_joins: u64,
     /// The views that a timeout certificate started.
     pub view_changes: u64,
     pub view_change_messages: u64,
@@ -50,6 +51,7 @@ impl Statistics {
         self.saved_batches += other.saved_batches;
         self.total_receipt_latency_us += other.total_receipt_latency_us;
         self.crashes += other.crashes;
+        self.checkpoint_joins += other.checkpoint_joins;
         self.view_changes += other.view_changes;
         self.view_change_messages += other.view_change_messages;
         self.rejected_messages += other.rejected_messages;

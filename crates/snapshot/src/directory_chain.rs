@@ -14,12 +14,14 @@ use crate::stored_logs::{StoredLogs, UNCLEAN_COPY_CAUSE, list_confirmed_blocks};
 /// The blocks up to the highest certificate of one log.
 struct CertifiedBlocks<'a> {
     log: &'a NodeLog,
+    /// They have one history, and supply the old blocks that `log` lacks.
+    all_logs: &'a [NodeLog],
     /// Those above the log's committed height, in descending order.
     uncommitted_blocks: Vec<Block>,
 }
 
 impl<'a> CertifiedBlocks<'a> {
-    fn new(log: &'a NodeLog) -> Self {
+    fn new(log: &'a NodeLog, all_logs: &'a [NodeLog]) -> Self {
         let find_block = |certificate: &QuorumCertificate| {
             let vote =
                 Some(certificate.vote).filter(|vote| vote.height > log.reader.get_committed_height())?;
@@ -27,12 +29,15 @@ impl<'a> CertifiedBlocks<'a> {
         };
         let last_block = log.certificate.as_ref().and_then(find_block);
         let blocks = std::iter::successors(last_block, |block| find_block(&block.parent_certificate));
-        Self { log, uncommitted_blocks: blocks.collect() }
+        Self { log, all_logs, uncommitted_blocks: blocks.collect() }
     }
 
     fn read_block(&self, height: Height) -> Option<Block> {
         let uncommitted_block = self.uncommitted_blocks.iter().find(|block| block.get_height() == height);
-        uncommitted_block.cloned().or_else(|| self.log.reader.read_block(height))
+        let mut logs = [self.log]
+            .into_iter()
+            .chain(self.all_logs.iter().filter(|_| height <= self.log.reader.get_sealed_height()));
+        uncommitted_block.cloned().or_else(|| logs.find_map(|log| log.reader.read_block(height)))
     }
 
     /// The certificates of `max_height` and below, in descending order. A hostile leader may have forged any but the highest.
@@ -95,7 +100,10 @@ impl StoredLogs {
     pub fn select_chain(&self, data_dir: &DataDir) -> Result<(Chain<'_>, Option<String>)> {
         let committee = &self.committee;
         let longest = self.find_longest().or(self.logs.first());
-        let blocks = CertifiedBlocks::new(longest.context("the network cannot recover: no node has a log")?);
+        let blocks = CertifiedBlocks::new(
+            longest.context("the network cannot recover: no node has a log")?,
+            &self.logs,
+        );
         let certified_height = blocks.log.get_certified_height();
         let is_restorable =
             |height: &Height| blocks.read_block(*height).is_some_and(|block| self.has_records(&block));

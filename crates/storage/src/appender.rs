@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, IoSlice};
 use std::os::unix::fs::FileExt as _;
 
+use crate::durability::fsync_file;
 use crate::frame::FrameFile;
 use crate::tail::{PAGE_BYTES, Page, Tail, find_page_start};
 
@@ -90,7 +91,7 @@ impl Appender {
             self.direct_file = None;
         }
         self.write_buffered(frames)?;
-        frames.file.sync_data()?;
+        fsync_file(&frames.file)?;
         self.durable_offset = self.end_offset;
         Ok(())
     }

@@ -2,22 +2,37 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::os::unix::fs::FileExt as _;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::fs::{Mode, OFlags};
 use wildgate_types::Digest;
 
-use crate::StorageError;
+use crate::active_file::ActiveFile;
+use crate::appender::Appender;
+use crate::base::{Base, StoredBase};
+use crate::durability::{fsync_directory, fsync_file, remove_file, rename_file};
 use crate::error::IoContext as _;
-use crate::frame::FileHeader;
+use crate::frame::{BodyCodec, FileHeader, FrameFile};
 use crate::height_table::HeightTable;
+use crate::index::Index;
+use crate::sealed::SealedSegments;
+use crate::segment_files::parse_file_name;
+use crate::writer::FileWriter;
+use crate::{LogReader, StorageError};
 
 pub const LOG_FILE_NAME: &str = "chain.log";
+const TEMPORARY_LOG_FILE_NAME: &str = "chain.new";
+pub const TEMPORARY_BLOCKS_FILE_NAME: &str = "blocks.new";
 
 /// Holds an exclusive `flock` on the directory, which the kernel releases when the process ends.
 pub(crate) struct LockedDirectory {
     handle: File,
     pub log_path: PathBuf,
+    /// Whether a power loss could bring the former log back.
+    has_volatile_rename: AtomicBool,
 }
 
 /// A new directory survives power loss only once its parent is fsynced.
@@ -28,6 +43,13 @@ fn create_directories(path: &Path) -> io::Result<()> {
     File::open(parent)?.sync_all()
 }
 
+/// `None` if the file system has no direct IO.
+pub fn open_direct_file(path: &Path) -> Option<File> {
+    rustix::fs::open(path, OFlags::WRONLY | OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty())
+        .ok()
+        .map(File::from)
+}
+
 impl LockedDirectory {
     /// Creates `path` if it does not exist.
     pub fn acquire_lock(path: &Path) -> Result<Self, StorageError> {
@@ -36,7 +58,9 @@ impl LockedDirectory {
             .name_operation("create", path)?;
         let handle = File::open(path).name_operation("open", path)?;
         match handle.try_lock() {
-            Ok(()) => Ok(Self { handle, log_path: path.join(LOG_FILE_NAME) }),
+            Ok(()) => {
+                Ok(Self { handle, log_path: path.join(LOG_FILE_NAME), has_volatile_rename: false.into() })
+            }
             Err(TryLockError::WouldBlock) => Err(StorageError::Locked { path: path.to_owned() }),
             Err(TryLockError::Error(cause)) => Err(cause).name_operation("lock", path),
         }
@@ -46,33 +70,109 @@ impl LockedDirectory {
         File::options().read(true).write(true).open(&self.log_path).name_operation("open", &self.log_path)
     }
 
-    /// `None` if the file system has no direct IO.
-    pub fn open_direct_log(&self) -> Option<File> {
-        let flags = OFlags::WRONLY | OFlags::DIRECT | OFlags::CLOEXEC;
-        rustix::fs::open(&self.log_path, flags, Mode::empty()).ok().map(File::from)
-    }
-
     pub fn create_height_table(&self) -> HeightTable {
         HeightTable::with_directory(self.log_path.with_file_name("."))
     }
 
     /// Atomically replaces the log with an empty one.
     pub fn create_log(&self, network_id: Digest) -> Result<(), StorageError> {
-        self.replace_log(&FileHeader { network_id, salt: rand::random() }.encode_header()[..])
+        self.replace_log(
+            &FileHeader { network_id, salt: rand::random(), has_base: false }.encode_header()[..],
+        )
     }
 
     /// Atomic, and leaves the previous file to the readers that have it open.
     pub fn replace_log(&self, mut content: impl io::Read) -> Result<(), StorageError> {
-        let temporary_path = self.log_path.with_extension("new");
+        let temporary_path = self.get_temporary_path();
         let mut create_file = || {
             let mut file = File::create(&temporary_path)?;
             io::copy(&mut content, &mut file)?;
-            file.sync_all()?;
-            fs::rename(&temporary_path, &self.log_path)?;
-            self.handle.sync_all()?;
+            fsync_file(&file)?;
+            rename_file(&temporary_path, &self.log_path)?;
+            fsync_directory(&self.handle)?;
             // Whoever created the directory may not have fsynced its entry.
             File::open(self.log_path.with_file_name(".."))?.sync_all()
         };
         create_file().name_operation("create", &self.log_path)
+    }
+
+    fn get_temporary_path(&self) -> PathBuf {
+        self.log_path.with_file_name(TEMPORARY_LOG_FILE_NAME)
+    }
+
+    /// A file that has only `base` and `checkpoint`, and that [`Self::rename_successor`] puts in the place of `log`.
+    pub fn create_successor(
+        &self,
+        log: &LogReader,
+        base: Base,
+        checkpoint: &[u8],
+    ) -> Result<FileWriter, StorageError> {
+        let (path, salt) = (self.get_temporary_path(), log.get_salt());
+        let create_file = || {
+            remove_file(&path)?;
+            let file = File::create_new(&path)?;
+            file.write_all_at(
+                &FileHeader { network_id: log.0.network_id, salt, has_base: true }.encode_header(),
+                0,
+            )?;
+            Ok(FrameFile::new(file, &self.log_path, salt))
+        };
+        let frames = create_file().name_operation("create", &path)?;
+        let index = Index::new(base.height, base.hash, self.create_height_table());
+        let stored = StoredBase::write_frame(&frames, base, checkpoint)?;
+        let appender = fsync_file(&frames.file)
+            .and_then(|()| Appender::new(&frames, open_direct_file(&path), stored.location.get_end_offset()))
+            .name_operation("write", &path)?;
+        Ok(FileWriter::new(
+            Arc::new(ActiveFile::new(frames, index, Some(stored))),
+            BodyCodec::default(),
+            appender,
+        ))
+    }
+
+    /// No later append is durable without [`Self::fsync_rename`].
+    pub fn rename_successor(&self) -> Result<(), StorageError> {
+        self.has_volatile_rename.store(true, Ordering::Relaxed);
+        rename_file(&self.get_temporary_path(), &self.log_path).name_operation("replace", &self.log_path)
+    }
+
+    pub fn has_volatile_rename(&self) -> bool {
+        self.has_volatile_rename.load(Ordering::Relaxed)
+    }
+
+    pub fn fsync_rename(&self) -> Result<(), StorageError> {
+        self.fsync_entries()?;
+        self.has_volatile_rename.store(false, Ordering::Relaxed);
+        Ok(())
+    }
+
+    pub fn fsync_entries(&self) -> Result<(), StorageError> {
+        fsync_directory(&self.handle).name_operation("fsync the directory of", &self.log_path)
+    }
+
+    /// Removes what an interrupted rotation has left, and the later segments under a restored backup. Such files have no
+    /// effect, so a failure is only logged.
+    pub fn remove_unlisted_files(&self, sealed: &SealedSegments) {
+        let is_listed = |first_height, last_height| {
+            let range = sealed.find_segment(first_height).map(|segment| segment.range);
+            range.is_some_and(|range| (range.first_height, range.last_height) == (first_height, last_height))
+        };
+        let is_unlisted = |name: &str| match parse_file_name(name) {
+            Some((first_height, last_height, _)) => !is_listed(first_height, last_height),
+            None => [TEMPORARY_LOG_FILE_NAME, TEMPORARY_BLOCKS_FILE_NAME].contains(&name),
+        };
+        let remove_files = || {
+            fs::read_dir(&sealed.directory)?.try_for_each(|entry| {
+                let entry = entry?;
+                if entry.file_name().to_str().is_some_and(is_unlisted) {
+                    remove_file(&entry.path())
+                } else {
+                    Ok(())
+                }
+            })
+        };
+        if let Err(error) = remove_files() {
+            tracing::warn!("cannot remove the unused files in {}: {error}", sealed.directory.display());
+        }
     }
 }

@@ -13,7 +13,7 @@ pub enum StorageError {
     Io { operation: &'static str, path: PathBuf, cause: io::Error },
     #[error("{} is locked by another process", path.display())]
     Locked { path: PathBuf },
-    #[error("{} has format version {version}; this release reads version {LOG_FORMAT_VERSION}", path.display())]
+    #[error("{} has format version {version}; this release reads versions up to {LOG_FORMAT_VERSION}", path.display())]
     FormatVersion { path: PathBuf, version: u32 },
     #[error("{} belongs to network {actual}, not to network {expected}", path.display())]
     Network { path: PathBuf, actual: Digest, expected: Digest },
@@ -26,6 +26,12 @@ pub enum StorageError {
     UnknownEncoding { path: PathBuf, offset: u64 },
     #[error("the frame at offset {offset} of {} is damaged", path.display())]
     DamagedFrame { path: PathBuf, offset: u64 },
+    #[error("{} is absent or damaged", path.display())]
+    DamagedSegment { path: PathBuf },
+    #[error("the blocks are not a hash chain that matches the adjacent segment")]
+    UnlinkedSegment,
+    #[error("the log has blocks above the checkpoint at height {height}")]
+    OldCheckpoint { height: Height },
     #[error("the unnamed height table of {} is damaged", path.display())]
     DamagedHeightTable { path: PathBuf },
     #[error("{} was deleted or replaced while it was open", path.display())]

@@ -17,7 +17,10 @@ use crate::StorageError;
 use crate::error::IoContext as _;
 use crate::tail::Tail;
 
-pub const LOG_FORMAT_VERSION: u32 = 1;
+/// A file of this version starts with a base frame.
+pub const LOG_FORMAT_VERSION: u32 = 2;
+/// A file of this version starts at genesis, as a new log does until its first rotation.
+const GENESIS_FORMAT_VERSION: u32 = 1;
 const MAGIC: [u8; 8] = *b"wildgate";
 /// Every version keeps this header, so that a newer version is never mistaken for corruption.
 pub const FILE_HEADER_BYTES: usize = 52;
@@ -26,12 +29,15 @@ pub const FRAME_HEADER_BYTES: usize = 14;
 pub struct FileHeader {
     pub network_id: Digest,
     /// Enters every frame header's checksum, so that bytes in a user's record cannot pose as a frame.
+    /// A rotation keeps it.
     pub salt: u32,
+    pub has_base: bool,
 }
 
 impl FileHeader {
     pub fn encode_header(&self) -> Vec<u8> {
-        let mut bytes = encode_value(&(MAGIC, LOG_FORMAT_VERSION, self.network_id, self.salt));
+        let version = if self.has_base { LOG_FORMAT_VERSION } else { GENESIS_FORMAT_VERSION };
+        let mut bytes = encode_value(&(MAGIC, version, self.network_id, self.salt));
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         bytes
     }
@@ -47,10 +53,10 @@ impl FileHeader {
         if magic != MAGIC || checksum != crc32fast::hash(&bytes[..FILE_HEADER_BYTES - 4]) {
             return Err(StorageError::CorruptHeader { path: path.to_owned() });
         }
-        if version != LOG_FORMAT_VERSION {
+        if !(GENESIS_FORMAT_VERSION..=LOG_FORMAT_VERSION).contains(&version) {
             return Err(StorageError::FormatVersion { path: path.to_owned(), version });
         }
-        Ok(Self { network_id, salt })
+        Ok(Self { network_id, salt, has_base: version > GENESIS_FORMAT_VERSION })
     }
 }
 
@@ -78,6 +84,8 @@ pub enum FrameKind {
     Commit = 4,
     /// Has no body. The voting states before it are obsolete, and their successors were lost.
     VotingStateLost = 5,
+    /// Only the first frame of a file. See `base`.
+    Base = 6,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -162,7 +170,7 @@ pub fn estimate_frame_size(record: &LogRecord) -> usize {
 ///
 /// A block's parent certificate is usually also the new lock and the new commit certificate. Those two
 /// are stored as `None` when they equal the parent certificate of the latest block frame.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct BodyCodec {
     latest_certificate: Option<QuorumCertificate>,
 }
@@ -220,6 +228,19 @@ impl BodyCodec {
             }
             FrameKind::Commit => Entry::Commit(restore_latest(borsh::from_slice(body).ok()?)?),
             FrameKind::VotingStateLost => Entry::VotingState(None),
+            FrameKind::Base => return None,
+        })
+    }
+
+    /// The inverse of [`Self::encode_record`].
+    pub fn decode_record(&mut self, kind: FrameKind, body: &[u8]) -> Option<LogRecord> {
+        Some(match self.decode_entry(kind, body)? {
+            Entry::Block(block) => LogRecord::Block(block),
+            Entry::Data { height, block } => {
+                LogRecord::Data { height, block, data: borsh::from_slice::<DataBody>(body).ok()?.2 }
+            }
+            Entry::VotingState(state) => LogRecord::VotingState(state?),
+            Entry::Commit(certificate) => LogRecord::Commit(certificate),
         })
     }
 }
@@ -238,7 +259,7 @@ impl FrameFile {
     }
 
     /// Empty if the file ends before `offset + size`.
-    fn read_bytes(&self, offset: u64, size: usize) -> Result<Vec<u8>, StorageError> {
+    pub fn read_bytes(&self, offset: u64, size: usize) -> Result<Vec<u8>, StorageError> {
         if let Some(bytes) = self.tail.read().get_bytes(offset, size) {
             return Ok(bytes.to_vec());
         }
@@ -252,6 +273,14 @@ impl FrameFile {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(Vec::new()),
             result => result.map(|()| bytes).name_operation("read", &self.path),
         }
+    }
+
+    /// Fails unless a valid frame header is at `offset`.
+    pub fn locate_frame(&self, offset: u64) -> Result<(FrameKind, Location), StorageError> {
+        let header =
+            FrameHeader::decode_header(self.salt, offset, &self.read_bytes(offset, FRAME_HEADER_BYTES)?);
+        let header = header.ok_or_else(|| StorageError::DamagedFrame { path: self.path.clone(), offset })?;
+        Ok((header.kind, Location { offset, body_size: header.body_size }))
     }
 
     /// Whether a valid frame header is at `offset`.

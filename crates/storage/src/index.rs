@@ -22,9 +22,28 @@ struct UncommittedBlock {
     entry: HeightEntry,
 }
 
+/// The size of consecutive blocks.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ChainSize {
+    pub block_count: u64,
+    pub block_bytes: u64,
+    pub payload_bytes: u64,
+}
+
+impl ChainSize {
+    pub fn add_block(&mut self, block: &Block) {
+        self.block_count += 1;
+        self.block_bytes += block.count_encoded_bytes() as u64;
+        self.payload_bytes += block.sum_payload_bytes() as u64;
+    }
+}
+
 pub struct Index {
-    /// Entry `i` is height `i + 1`.
+    base_height: Height,
+    /// Entry `i` is height `base_height + i + 1`.
     pub heights: HeightTable,
+    /// Of the blocks of `heights`.
+    pub committed_size: ChainSize,
     pub committed_hash: Digest,
     pub latest_proof: Option<CommitProof>,
     pub voting_state: Option<VotingState>,
@@ -38,26 +57,32 @@ pub struct Index {
 }
 
 impl Index {
-    pub fn new(network_id: Digest, heights: HeightTable) -> Self {
+    pub fn new(base_height: Height, base_hash: Digest, heights: HeightTable) -> Self {
         Self {
+            base_height,
             heights,
-            committed_hash: network_id,
+            committed_size: ChainSize::default(),
+            committed_hash: base_hash,
             latest_proof: None,
             voting_state: None,
             missing_count: 0,
-            missing_floor: Height(1),
+            missing_floor: base_height.get_next(),
             uncommitted: BTreeMap::new(),
             overwrite_check: OverwriteCheck::default(),
         }
     }
 
     pub fn get_committed_height(&self) -> Height {
-        Height(self.heights.count_entries() as u64)
+        Height(self.base_height.0 + self.heights.count_entries() as u64)
     }
 
-    /// `None` if `height` is not committed.
+    /// `None` if `height` is sealed, or not committed.
     pub fn read_entry(&mut self, height: Height) -> io::Result<Option<HeightEntry>> {
-        height.to_usize().checked_sub(1).map_or(Ok(None), |index| self.heights.read_entry(index))
+        self.locate_height(height).map_or(Ok(None), |index| self.heights.read_entry(index))
+    }
+
+    fn locate_height(&self, height: Height) -> Option<usize> {
+        height.to_usize().checked_sub(self.base_height.get_next().to_usize())
     }
 
     /// The lowest `limit` heights from `first_height` on that have `MISSING_DATA`, or whose entry cannot be read.
@@ -79,6 +104,11 @@ impl Index {
             linked.contains(&uncommitted.block.get_parent()) && linked.insert(*hash)
         });
         blocks.map(|(_, uncommitted)| uncommitted.block.clone()).collect()
+    }
+
+    /// Also those that do not descend from the committed block, by height.
+    pub fn list_stored_uncommitted_blocks(&self) -> Vec<Block> {
+        self.uncommitted.values().map(|uncommitted| uncommitted.block.clone()).collect()
     }
 
     pub fn get_uncommitted_entry(&self, height: Height, hash: Digest) -> Option<HeightEntry> {
@@ -106,7 +136,9 @@ impl Index {
 
     /// `height` must be committed and have batches.
     pub fn set_data(&mut self, height: Height, location: Location) -> io::Result<()> {
-        if let Some(previous) = self.heights.replace_data(height.to_usize() - 1, location)? {
+        if let Some(index) = self.locate_height(height)
+            && let Some(previous) = self.heights.replace_data(index, location)?
+        {
             self.missing_count -= usize::from(previous == MISSING_DATA);
             self.count_if_missing(height, location);
         }
@@ -167,7 +199,10 @@ impl Index {
         if hash != self.committed_hash {
             return Err(EntryError::UnlinkedCommit(height));
         }
-        ancestors.iter().rev().for_each(|ancestor| visit_block(&ancestor.block));
+        for ancestor in ancestors.iter().rev() {
+            self.committed_size.add_block(&ancestor.block);
+            visit_block(&ancestor.block);
+        }
         for entry in ancestors.iter().rev().map(|ancestor| ancestor.entry).collect::<Vec<_>>() {
             self.heights.push_entry(entry);
             self.count_if_missing(self.get_committed_height(), entry.data);

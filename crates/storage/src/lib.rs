@@ -1,13 +1,22 @@
-//! One append-only, checksummed log per node directory, with an index that is derived from it.
+//! One checksummed log per node directory: an append-only active file, and the sealed segments below it.
 //!
 //! [`Log`] is the only writer. [`LogReader`] reads the committed chain from any thread, or from another
-//! process. `docs/storage.md` specifies the format and the handling of damage.
+//! process. A [`Rotation`] seals segments. `docs/storage.md` specifies the format and the handling of damage.
 
+#[cfg(test)]
+extern crate self as wildgate_storage;
+
+mod active_file;
 mod appender;
+mod base;
+#[cfg(test)]
+mod crash_tests;
 mod directory;
+mod durability;
 mod error;
 mod frame;
 mod height_table;
+mod history;
 mod index;
 mod log;
 mod log_chain;
@@ -15,15 +24,26 @@ mod overwrite_check;
 mod page_file;
 mod reader;
 mod replay;
+mod rotation;
+mod sealed;
+mod segment;
+mod segment_files;
+mod slot_file;
 mod tail;
 mod truncation;
+mod writer;
 
 pub use directory::LOG_FILE_NAME;
 pub use error::StorageError;
 pub use frame::LOG_FORMAT_VERSION;
+pub use index::ChainSize;
 pub use log::Log;
 pub use log_chain::LogChain;
 pub use page_file::PageFile;
 pub use reader::LogReader;
-pub use replay::Damage;
+pub use replay::{Damage, ReplayEvent};
+pub use rotation::{Rotation, SharedLog};
+pub use sealed::Floors;
+pub use segment::SegmentRange;
+pub use segment_files::{SegmentFiles, list_segment_files};
 pub use truncation::roll_back;

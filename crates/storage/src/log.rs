@@ -1,32 +1,32 @@
-//! The writer of a log: opening with recovery, appending, fsyncing and rolling back.
+//! The writer of a log: opening with recovery, appending and fsyncing.
 
 use std::io;
 use std::os::unix::fs::FileExt as _;
 use std::path::Path;
+use std::sync::Arc;
 
-use wildgate_types::{Block, CommitProof, Digest, Height, History, LogRecord};
-
-use crate::appender::Appender;
-use crate::directory::LockedDirectory;
-use crate::error::IoContext as _;
-use crate::frame::{
-    BodyCodec, Entry, FILE_HEADER_BYTES, FRAME_HEADER_BYTES, FrameFile, FrameHeader, FrameKind, Location,
-    estimate_frame_size,
+use wildgate_types::{
+    Block, CheckpointId, CommitProof, CommittedSegment, Digest, Height, History, LogRecord, Peer,
 };
-use crate::index::EntryError;
-use crate::reader::LogEnd;
-use crate::{LogReader, StorageError};
+
+use crate::active_file::{ActiveFile, FileEnd};
+use crate::appender::Appender;
+use crate::base::Base;
+use crate::directory::{LockedDirectory, open_direct_file};
+use crate::durability::fsync_file;
+use crate::error::IoContext as _;
+use crate::frame::{FILE_HEADER_BYTES, FRAME_HEADER_BYTES, FrameFile, FrameHeader, FrameKind, Location};
+use crate::segment::Segment;
+use crate::writer::FileWriter;
+use crate::{Damage, LogReader, ReplayEvent, StorageError};
 
 /// Dereferences to its [`LogReader`].
 #[derive(derive_more::Deref)]
 pub struct Log {
     #[deref]
     reader: LogReader,
-    directory: LockedDirectory,
-    codec: BodyCodec,
-    appender: Appender,
-    /// After a failed write or fsync the file's content is unknown, and a later fsync could falsely succeed.
-    has_failed: bool,
+    pub(crate) directory: Arc<LockedDirectory>,
+    pub(crate) writer: FileWriter,
 }
 
 impl Log {
@@ -37,27 +37,22 @@ impl Log {
         Self::open_and_visit(directory, network_id, |_| {})
     }
 
-    /// Like [`Self::open`], and passes the committed blocks to `visit_block` in order, which saves reading them again.
+    /// Like [`Self::open`], and passes the checkpoint and then the later committed blocks to `visit_event`.
     pub fn open_and_visit(
-        directory: &Path,
+        directory_path: &Path,
         network_id: Digest,
-        mut visit_block: impl FnMut(&Block),
+        mut visit_event: impl FnMut(ReplayEvent<'_>),
     ) -> Result<Self, StorageError> {
-        let directory = LockedDirectory::acquire_lock(directory)?;
+        let directory = LockedDirectory::acquire_lock(directory_path)?;
         let path = &directory.log_path;
         if !path.try_exists().name_operation("open", path)? {
             directory.create_log(network_id)?;
         }
         let mut replay_log = || {
-            LogReader::replay_file(
-                directory.open_log()?,
-                path,
-                network_id,
-                directory.create_height_table(),
-                &mut visit_block,
-            )
+            let heights = directory.create_height_table();
+            ActiveFile::replay_file(directory.open_log()?, path, network_id, heights, &mut visit_event)
         };
-        let (reader, LogEnd { codec, end_offset, volatile_frames }) = match replay_log() {
+        let (file, FileEnd { codec, end_offset, volatile_frames, damage }) = match replay_log() {
             Err(error @ StorageError::CorruptHeader { .. }) => {
                 tracing::error!("{error}; the log starts again from genesis, without a voting state");
                 directory.create_log(network_id)?;
@@ -65,104 +60,106 @@ impl Log {
             }
             result => result?,
         };
-        rewrite_frames(&reader.0.frames, &volatile_frames)?;
-        let appender = drop_invalid_frames(&reader, path, end_offset)
-            .and_then(|end_offset| Appender::new(&reader.0.frames, directory.open_direct_log(), end_offset))
+        rewrite_frames(&file.frames, &volatile_frames)?;
+        let appender = drop_invalid_frames(&file.frames, damage, end_offset)
+            .and_then(|end_offset| Appender::new(&file.frames, open_direct_file(path), end_offset))
             .name_operation("truncate", path)?;
-        Ok(Self { reader, directory, codec, appender, has_failed: false })
+        // The last process may have exited right after a rotation's rename.
+        if file.base.is_some() {
+            directory.fsync_entries()?;
+        }
+        let file = Arc::new(file);
+        let reader = LogReader::new(directory_path, network_id, file.clone(), damage);
+        directory.remove_unlisted_files(&reader.0.sealed);
+        Ok(Self { reader, directory: Arc::new(directory), writer: FileWriter::new(file, codec, appender) })
     }
 
     pub fn get_reader(&self) -> LogReader {
         self.reader.clone()
     }
 
-    /// Writes `records` to the page cache. They are durable after the next [`Self::fsync_file`].
+    /// Writes `records` to the page cache. They are durable after the next [`Self::fsync_file`], but for the data of
+    /// sealed heights, which needs [`LogReader::fsync_sealed_data`].
     pub fn append(&mut self, records: &[LogRecord]) -> Result<(), StorageError> {
-        self.append_with(records, |appender, frames, bytes| {
-            appender.push_bytes(frames, bytes)?;
-            appender.write_buffered(frames)
-        })
+        self.writer.append(records)?;
+        self.append_sealed_data(records)
     }
 
     /// Like [`Self::append`] for a caller that is about to fsync, which then takes one direct write. Until then, only
     /// the readers of this process see `records`, and its exit loses them.
     pub fn append_before_fsync(&mut self, records: &[LogRecord]) -> Result<(), StorageError> {
-        self.append_with(records, Appender::push_bytes)
+        self.writer.append_with(records, Appender::push_bytes)?;
+        self.append_sealed_data(records)
     }
 
-    fn append_with(
-        &mut self,
-        records: &[LogRecord],
-        store_bytes: fn(&mut Appender, &FrameFile, &[u8]) -> io::Result<()>,
-    ) -> Result<(), StorageError> {
-        if records.is_empty() {
-            return Ok(());
-        }
-        let (bytes, frames) = self.encode_frames(records);
-        self.run_operation(|appender, frames| store_bytes(appender, frames, &bytes))?;
-
-        let mut index = self.reader.0.index.lock();
-        let mut result = Ok(());
-        for (location, record) in frames {
-            match index.apply_entry(location, Entry::from(record), |_| {}) {
-                Ok(()) => {}
-                Err(EntryError::UnlinkedCommit(height)) => {
-                    result = result.and(Err(StorageError::UnlinkedCommit { height }))
-                }
-                // The height stays missing, and is fetched again.
-                Err(EntryError::HeightTable(error)) => {
-                    tracing::warn!("cannot update the height table: {error}")
-                }
+    fn append_sealed_data(&self, records: &[LogRecord]) -> Result<(), StorageError> {
+        let (base_height, sealed) = (self.writer.file.get_base_height(), &self.reader.0.sealed);
+        let mut result = None;
+        for record in records {
+            if let LogRecord::Data { height, block, data } = record
+                && *height <= base_height
+            {
+                result =
+                    Some(result.unwrap_or(Ok(())).and_then(|()| sealed.append_data(*height, *block, data)));
             }
         }
-        result
+        result.inspect(|_| sealed.update_missing_count()).unwrap_or(Ok(()))
     }
 
     pub fn count_volatile_bytes(&self) -> u64 {
-        self.appender.count_volatile_bytes()
+        self.writer.appender.count_volatile_bytes()
     }
 
     /// Makes all appended records durable. Makes no system call if there are none.
     pub fn fsync_file(&mut self) -> Result<(), StorageError> {
-        if self.count_volatile_bytes() == 0 && !self.has_failed {
-            return Ok(());
+        self.writer.fsync_file()?;
+        if self.directory.has_volatile_rename() {
+            self.writer.run_operation(|_, _| self.directory.fsync_rename().map_err(io::Error::other))?;
         }
-        self.run_operation(Appender::fsync_file)
+        Ok(())
     }
 
-    fn encode_frames<'a>(&mut self, records: &'a [LogRecord]) -> (Vec<u8>, Vec<(Location, &'a LogRecord)>) {
-        let mut bytes = Vec::with_capacity(records.iter().map(estimate_frame_size).sum());
-        let mut frames = Vec::with_capacity(records.len());
-        // Blocks go first, so that the other frames can omit their certificate.
-        let is_block = |record: &&LogRecord| matches!(record, LogRecord::Block(_));
-        let records =
-            records.iter().filter(is_block).chain(records.iter().filter(|record| !is_block(record)));
-        for record in records {
-            let start = bytes.len();
-            bytes.extend([0; FRAME_HEADER_BYTES]);
-            let kind = self.codec.encode_record(record, &mut bytes);
-            let (header_bytes, body) = bytes[start..].split_at_mut(FRAME_HEADER_BYTES);
-            let header = FrameHeader::new(kind, start == 0 && self.count_volatile_bytes() == 0, body);
-            let location = Location {
-                offset: self.appender.get_end_offset() + start as u64,
-                body_size: header.body_size,
-            };
-            header_bytes.copy_from_slice(&header.encode_header(self.reader.0.frames.salt, location.offset));
-            frames.push((location, record));
-        }
-        (bytes, frames)
-    }
-
-    fn run_operation(
+    /// Exchanges the active file with `successor`, which must be durable and have all its records above `segments`.
+    pub(crate) fn switch_file(
         &mut self,
-        operation: impl FnOnce(&mut Appender, &FrameFile) -> io::Result<()>,
+        successor: &mut FileWriter,
+        segments: Arc<[Arc<Segment>]>,
     ) -> Result<(), StorageError> {
-        if self.has_failed {
-            return Err(StorageError::Failed { path: self.directory.log_path.clone() });
+        self.writer.run_operation(|_, _| Ok(()))?;
+        let _guard = self.reader.0.rename_lock.lock();
+        self.directory.rename_successor()?;
+        self.reader.0.sealed.replace_segments(segments);
+        *self.reader.0.file.write() = successor.file.clone();
+        std::mem::swap(&mut self.writer, successor);
+        Ok(())
+    }
+
+    /// Durably replaces the whole chain with `checkpoint` and `commit`, whose first block must follow that state. The
+    /// voting state stays. The caller opens the log again.
+    ///
+    /// It fails if the log has a higher block than the checkpoint, because that may carry the validator's lock.
+    pub fn install_checkpoint(
+        self,
+        owner: Peer,
+        checkpoint: &[u8],
+        commit: &CommittedSegment,
+    ) -> Result<(), StorageError> {
+        let parent = commit.blocks.first().ok_or(StorageError::UnlinkedSegment)?.parent_certificate.vote;
+        if parent.height < self.get_stored_height() {
+            return Err(StorageError::OldCheckpoint { height: parent.height });
         }
-        let result = operation(&mut self.appender, &self.reader.0.frames);
-        self.has_failed = result.is_err();
-        result.name_operation("write", &self.directory.log_path)
+        let checkpoint_ids = vec![CheckpointId::new(parent.height, checkpoint)];
+        let base =
+            Base { owner, height: parent.height, hash: parent.block, segments: Vec::new(), checkpoint_ids };
+        let mut successor = self.directory.create_successor(&self.reader, base, checkpoint)?;
+        let blocks = commit.blocks.iter().chain([&commit.proof.child]).cloned().map(LogRecord::Block);
+        let records = blocks
+            .chain([LogRecord::Commit(commit.proof.certificate.clone())])
+            .chain(self.get_voting_state().map(LogRecord::VotingState));
+        successor.append(&Vec::from_iter(records))?;
+        successor.fsync_file()?;
+        self.directory.rename_successor()?;
+        self.directory.fsync_rename()
     }
 }
 
@@ -178,21 +175,21 @@ fn rewrite_frames(frames: &FrameFile, locations: &[Location]) -> Result<(), Stor
 }
 
 /// Truncates the file after its valid frames, and fsyncs it. Returns its size.
-fn drop_invalid_frames(reader: &LogReader, path: &Path, mut end_offset: u64) -> io::Result<u64> {
-    let FrameFile { file, salt, .. } = &reader.0.frames;
-    if let Some(offset) = reader.get_damage().corrupt_offset {
+fn drop_invalid_frames(frames: &FrameFile, damage: Damage, mut end_offset: u64) -> io::Result<u64> {
+    let FrameFile { file, path, salt, .. } = frames;
+    if let Some(offset) = damage.corrupt_offset {
         tracing::error!(path = %path.display(), offset, "the log is corrupt; its voting state and later frames are lost");
         // Truncating first would leave an old voting state that looks intact after a crash. This frame
         // is no longer than any other, so it overwrites none of the evidence of the corruption.
         let header = FrameHeader::new(FrameKind::VotingStateLost, true, &[]);
         file.write_all_at(&header.encode_header(*salt, offset), offset)?;
-        file.sync_data()?;
+        fsync_file(file)?;
         end_offset += FRAME_HEADER_BYTES as u64;
     }
     // A new log's header is durable already.
     if file.metadata()?.len() > FILE_HEADER_BYTES as u64 {
         file.set_len(end_offset)?;
-        file.sync_data()?;
+        fsync_file(file)?;
     }
     Ok(end_offset)
 }

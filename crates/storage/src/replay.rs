@@ -7,9 +7,7 @@ use wildgate_types::{Block, Height};
 
 use crate::StorageError;
 use crate::error::IoContext as _;
-use crate::frame::{
-    BodyCodec, FILE_HEADER_BYTES, FRAME_HEADER_BYTES, FrameFile, FrameHeader, FrameKind, Location,
-};
+use crate::frame::{BodyCodec, FRAME_HEADER_BYTES, FrameFile, FrameHeader, FrameKind, Location};
 use crate::index::{EntryError, Index};
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -37,6 +35,8 @@ pub struct Replay {
 
 /// What a replay passes, in file order.
 pub enum ReplayEvent<'a> {
+    /// The encoded state that the file continues from, unless it starts at genesis.
+    Checkpoint(&'a [u8]),
     /// A frame that follows an fsync, before it is applied.
     FsyncPoint {
         offset: u64,
@@ -54,18 +54,18 @@ enum Remainder {
 }
 
 impl Replay {
-    /// Applies the frames to the empty `index`.
+    /// Applies the frames from `first_offset` on to the empty `index`.
     pub fn read_log(
         frames: &FrameFile,
+        first_offset: u64,
         index: Index,
         mut visit_event: impl FnMut(ReplayEvent<'_>),
     ) -> Result<Self, StorageError> {
-        let end_offset = FILE_HEADER_BYTES as u64;
         let mut replay = Self {
             index,
             codec: BodyCodec::default(),
             damage: Damage::default(),
-            end_offset,
+            end_offset: first_offset,
             volatile_frames: Vec::new(),
         };
         // A concurrent writer can complete a frame and its successor between two reads, so a frame is

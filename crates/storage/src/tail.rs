@@ -63,6 +63,10 @@ impl Tail {
         is_present.then(|| &self.get_padded_bytes(offset)[..size])
     }
 
+    pub fn get_end_offset(&self) -> u64 {
+        self.end_offset
+    }
+
     pub fn get_final_offset(&self) -> u64 {
         self.final_offset
     }

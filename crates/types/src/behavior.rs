@@ -45,6 +45,7 @@ pub enum Behavior {
     HideBlock,
     SplitViews,
     RaiseDeadlines,
+    ForgeCheckpoints,
 }
 
 impl Behavior {

@@ -11,8 +11,8 @@ use crate::limits::{
 };
 use crate::{
     Batch, BeaconAttestation, BeaconEntry, Blob, Block, BlsSignature, CommittedSegment, Committee,
-    CutoffReply, CutoffRequest, Height, QuorumCertificate, Rank, Round, RoundRange, Shard,
-    TimeoutCertificate, View, VoteData,
+    CutoffReply, CutoffRequest, Height, HistoryQuery, HistoryReply, QuorumCertificate, Rank, Round,
+    RoundRange, Shard, TimeoutCertificate, View, VoteData,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
@@ -126,6 +126,16 @@ pub enum Message {
     SignedRoundsRequest,
     /// The reply to `SignedRoundsRequest`: every round that the sender may have signed.
     SignedRounds(#[borsh(deserialize_with = "decode_signed_rounds")] Vec<RoundRange>),
+
+    /// From a validator or a gateway that joins, or that restores old blocks, to a validator.
+    HistoryRequest {
+        request_id: u64,
+        query: HistoryQuery,
+    },
+    HistoryResponse {
+        request_id: u64,
+        reply: HistoryReply,
+    },
 }
 
 fn decode_signed_rounds(reader: &mut impl io::Read) -> io::Result<Vec<RoundRange>> {

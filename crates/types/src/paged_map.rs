@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::fmt::Debug;
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -50,6 +51,28 @@ where
     /// Without a `store`, all entries stay in memory.
     pub fn new(store: Option<Arc<dyn PageStore>>) -> Self {
         Self { pages: Vec::new(), entry_count: 0, store }
+    }
+
+    /// Writes the count as `u64` and then the entries in ascending order, whatever the pages are.
+    pub fn encode_entries(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        self.entry_count.serialize(writer)?;
+        (0..self.pages.len()).try_for_each(|page_index| {
+            self.read_entries(page_index).iter().try_for_each(|entry| entry.serialize(writer))
+        })
+    }
+
+    pub fn decode_entries(store: Option<Arc<dyn PageStore>>, reader: &mut impl io::Read) -> io::Result<Self> {
+        let (entry_count, mut pages) = (usize::deserialize_reader(reader)?, Vec::new());
+        for start in (0..entry_count).step_by(SPLIT_ENTRY_COUNT / 2) {
+            let end = entry_count.min(start + SPLIT_ENTRY_COUNT / 2);
+            let entries: Vec<(Key, Value)> = (start..end)
+                .map(|_| BorshDeserialize::deserialize_reader(reader))
+                .collect::<io::Result<_>>()?;
+            let store = store.as_ref().filter(|_| end < entry_count);
+            let location = store.and_then(|store| store.write_page(&encode_value(&entries)));
+            pages.push((entries[0].0, location.map_or(Page::Resident(entries), Page::Stored)));
+        }
+        Ok(Self { pages, entry_count, store })
     }
 
     pub fn count_entries(&self) -> usize {
@@ -221,6 +244,12 @@ mod tests {
                     } else {
                         map.remove_value(key);
                         expected.remove(&key);
+                    }
+                    if value % 16 == 0 {
+                        let mut bytes = Vec::new();
+                        map.encode_entries(&mut bytes).unwrap();
+                        prop_assert_eq!(&bytes[8..], &encode_value(&expected)[4..]);
+                        map = PagedMap::decode_entries(map.store.clone(), &mut &bytes[..]).unwrap();
                     }
                     let copy_entry = |(&key, &value)| (key, value);
                     prop_assert_eq!(map.count_entries(), expected.len());

@@ -4,10 +4,15 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+const SEGMENT_BYTES_PER_100_VALIDATORS: u64 = 512 << 20;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tuning {
     /// The least time between blocks under sustained load, and the least base timeout.
     pub block_interval: Duration,
+    /// A segment of the log ends once all nodes together store about this much for it. A node joins from a checkpoint
+    /// only if `f + 1` validators have the same value.
+    pub segment_bytes: u64,
 }
 
 impl Tuning {
@@ -24,6 +29,7 @@ impl Tuning {
             block_interval: block_interval
                 .max(MIN_BLOCK_INTERVAL)
                 .max(Self::compute_leader_time(validator_count)),
+            segment_bytes: SEGMENT_BYTES_PER_100_VALIDATORS * validator_count.div_ceil(100) as u64,
         }
     }
 

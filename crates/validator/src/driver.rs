@@ -245,6 +245,7 @@ impl Driver {
         self.is_hostile = !hostility.behaviors.is_empty();
         self.participant.set_hostility(hostility);
         *self.validator.forger.lock() = self.participant.get_response_forger();
+        *self.validator.history_requests.forger.lock() = self.participant.get_history_forger();
     }
 
     fn handle_transport_event(&mut self, event: TransportEvent) -> anyhow::Result<()> {
@@ -271,6 +272,14 @@ impl Driver {
                 Message::PayloadResponse { request_id, payload },
             ) => {
                 self.validator.copy_fetcher.handle_response(sender, request_id, payload);
+                return Ok(());
+            }
+            TransportEvent::Message(peer, Message::HistoryRequest { request_id, query }) => {
+                self.validator.history_requests.push_request(peer, request_id, query);
+                return Ok(());
+            }
+            TransportEvent::Message(sender, Message::HistoryResponse { request_id, reply }) => {
+                self.validator.history_fetcher.handle_response(sender, request_id, reply);
                 return Ok(());
             }
             TransportEvent::Message(peer, message) if self.is_bulk_sync(&message) => {

@@ -9,6 +9,7 @@ mod entry_checks;
 mod events;
 mod forged_responses;
 mod fsync_delegate;
+mod history;
 mod http;
 mod misconduct;
 mod offload;
@@ -29,6 +30,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, timeout_at};
 use wildgate_adversary::{BehaviorCounters, ResponseForger};
+use wildgate_checkpoint::{HistoryFetcher, Maintenance, fetch_checkpoint, needs_checkpoint};
 use wildgate_node::node_process::StorageDamage;
 use wildgate_node::{
     NodeConfig, NodeContext, NodeFaults, ThreadPriority, lower_thread_priority, start_blocking_thread,
@@ -41,6 +43,7 @@ use wildgate_types::{CommitProof, Committee, History, LogRecord, Peer, Validator
 
 use crate::counters::Counters;
 use crate::driver::Driver;
+use crate::history::{HistoryRequests, join_network, serve_history};
 use crate::misconduct::{MisconductStore, verify_misconduct};
 use crate::repair::RepairControl;
 use crate::report::{DriverStatus, publish_reports};
@@ -59,6 +62,8 @@ struct Validator {
     fetcher: ShardFetcher,
     own_shard_fetcher: OwnShardFetcher,
     copy_fetcher: CopyFetcher,
+    history_fetcher: HistoryFetcher,
+    history_requests: HistoryRequests,
     repair: RepairControl,
     requests: PendingRequests,
     /// Answers `DriverRequest::VerifyChain`.
@@ -99,8 +104,9 @@ async fn serve_as_validator(context: NodeContext) -> anyhow::Result<()> {
         anyhow::bail!("identity is {}; expected a validator", config.identity);
     };
     ensure!(index.to_usize() < committee.get_validator_count(), "validator {index} is not in genesis");
-    let RestoredLog { mut log, chain, chain_index } = restore_log(&config.data_dir, &committee, index)?;
-    write_initial_state(&mut log, &mut config, &committee)?;
+    let retention = faults.borrow().retention;
+    let mut restored = restore_log(&config.data_dir, &committee, index, retention)?;
+    write_initial_state(&mut restored.log, &mut config, &committee)?;
     let addresses = std::mem::take(&mut config.addresses);
     let (transport, poller) = Transport::start_with_poller(
         committee.clone(),
@@ -112,8 +118,20 @@ async fn serve_as_validator(context: NodeContext) -> anyhow::Result<()> {
     )
     .context("cannot listen for peers")?;
     let mut poller = AsyncPoller::new(poller)?;
-    let early_events =
+    let mut early_events =
         wait_for_connections(&transport, &mut poller, &committee, config.is_first_start).await?;
+    let history_fetcher = HistoryFetcher::new(committee.clone(), config.identity, transport.clone());
+    if (!config.is_first_start || config.was_network_ready)
+        && needs_checkpoint(&restored.log, retention)
+        && let fetch_state = fetch_checkpoint(&history_fetcher, &restored.log, retention)
+        && let Some(state) =
+            join_network(fetch_state, &history_fetcher, &transport, &mut poller, &mut early_events).await?
+    {
+        state.install_in(restored.log, config.identity);
+        restored = restore_log(&config.data_dir, &committee, index, retention)?;
+    }
+    let RestoredLog { log, chain, chain_index } = restored;
+    let maintenance = Maintenance::new(&config, committee.clone(), faults.clone());
     let start_time = std::time::Instant::now();
     let participant = driver::create_participant(&config, &committee, index, &log, chain, start_time)?;
     let validator = Arc::new(Validator {
@@ -129,6 +147,8 @@ async fn serve_as_validator(context: NodeContext) -> anyhow::Result<()> {
         copy_fetcher: CopyFetcher::new(transport.clone()),
         log: Mutex::new(log),
         transport,
+        history_fetcher: history_fetcher.clone(),
+        history_requests: HistoryRequests::default(),
         repair: RepairControl::default(),
         requests: PendingRequests::default(),
         chain_verified: Notify::new(),
@@ -151,11 +171,14 @@ async fn serve_as_validator(context: NodeContext) -> anyhow::Result<()> {
     tokio::spawn(publish_reports(validator.clone(), report));
     let repair = tokio::spawn(repair::run_repair(validator.clone()));
     let damage = tokio::spawn(wait_for_damage(validator.reader.clone()));
+    tokio::spawn(serve_history(validator.clone()));
+    let maintenance = tokio::spawn(maintenance.maintain_log(validator.clone(), history_fetcher));
     let server = tokio::spawn(http::serve_routes(validator, http_listener, config.http_access, recorder));
     tokio::select! {
         result = driver_result => result?,
         result = repair => result?.context("cannot store repaired shards"),
         damage = damage => Err(anyhow::anyhow!(damage?)),
+        damage = maintenance => Err(anyhow::anyhow!(damage?)),
         result = server => result?.context("cannot serve HTTP"),
     }
 }

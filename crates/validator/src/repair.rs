@@ -90,6 +90,7 @@ fn update_restored_height(validator: &Validator) -> Result<(), StorageError> {
     let (control, required_height) = (&validator.repair, *validator.repair.required_height.borrow());
     if let Some(required_height) = required_height
         && !control.is_complete()
+        && validator.reader.has_all_blocks()
         && validator.reader.list_missing_heights(Height(1), 1).iter().all(|&height| height > required_height)
     {
         validator.log.lock().fsync_file()?;
@@ -109,11 +110,12 @@ pub(crate) async fn run_repair(validator: Arc<Validator>) -> Result<(), StorageE
     loop {
         required_height.mark_unchanged();
         let is_complete = repair_missing_heights(&validator).await?;
+        validator.reader.fsync_sealed_data()?;
         update_restored_height(&validator)?;
         allow_voting(&validator);
         delay = if is_complete { MIN_PASS_DELAY } else { MAX_PASS_DELAY.min(delay * 2) };
         let wait_for_demand = async {
-            while validator.reader.count_missing_heights() == 0 {
+            if validator.reader.count_missing_heights() == 0 {
                 control.demand.notified().await;
             }
             sleep(delay + spread.mul_f64(rand::random())).await;
@@ -181,5 +183,14 @@ fn store_shards(validator: &Validator, blocks: Vec<(Block, Vec<Shard>)>) -> Resu
     let mut log = validator.log.lock();
     log.append(&records)?;
     validator.counters.add_count("heights_repaired", "", records.len() as u64);
-    if log.count_volatile_bytes() > MAX_VOLATILE_BYTES { log.fsync_file() } else { Ok(()) }
+    if log.count_volatile_bytes() > MAX_VOLATILE_BYTES {
+        log.fsync_file()?;
+    }
+    drop(log);
+    let reader = &validator.reader;
+    if reader.count_volatile_sealed_bytes() as u64 > MAX_VOLATILE_BYTES {
+        reader.fsync_sealed_data()
+    } else {
+        Ok(())
+    }
 }

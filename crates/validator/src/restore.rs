@@ -3,12 +3,12 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use wildgate_consensus::ChainState;
-use wildgate_node::progress::report_progress;
+use wildgate_checkpoint::{RestoredChain, compute_floors, open_log};
+use wildgate_consensus::{ChainState, Checkpoint};
 use wildgate_node::run_at_low_priority;
 use wildgate_server::ChainIndex;
-use wildgate_storage::{LOG_FILE_NAME, Log, PageFile};
-use wildgate_types::{Committee, PageStore, ValidatorIndex};
+use wildgate_storage::{LOG_FILE_NAME, Log};
+use wildgate_types::{Committee, Retention, ValidatorIndex};
 
 use crate::shard_owner::OwnerCheck;
 
@@ -25,10 +25,11 @@ pub(crate) fn restore_log(
     directory: &Path,
     committee: &Arc<Committee>,
     owner: ValidatorIndex,
+    retention: Retention,
 ) -> anyhow::Result<RestoredLog> {
     let is_long =
         directory.join(LOG_FILE_NAME).metadata().is_ok_and(|metadata| metadata.len() > MAX_INLINE_LOG_BYTES);
-    let replay = || replay_log(directory, committee, owner);
+    let replay = || replay_log(directory, committee, owner, retention);
     if is_long { run_at_low_priority(replay)? } else { replay() }
 }
 
@@ -36,17 +37,14 @@ fn replay_log(
     directory: &Path,
     committee: &Arc<Committee>,
     owner: ValidatorIndex,
+    retention: Retention,
 ) -> anyhow::Result<RestoredLog> {
-    let store: Arc<dyn PageStore> = Arc::new(PageFile::new(directory));
-    let mut chain = ChainState::with_store(committee.clone(), Some(store.clone()));
-    let chain_index = ChainIndex::with_store(committee.clone(), Some(store));
-    let mut owner_check = OwnerCheck::default();
-    let log = Log::open_and_visit(directory, committee.get_network_id(), |block| {
-        chain.append_block(block);
-        chain_index.append_block(block);
-        owner_check.visit_block(block);
-        report_progress();
-    })?;
+    let (mut restored, mut owner_check) = (RestoredChain::new(directory, committee), OwnerCheck::default());
+    let log = open_log(directory, &mut restored, |block| owner_check.visit_block(block))?;
+    log.apply_floors(compute_floors(owner.into(), retention))?;
+    let Checkpoint { chain, totals } = restored.state;
+    let chain_index =
+        ChainIndex::from_state(committee.clone(), totals, chain.get_ledger().clone(), Some(restored.store));
     owner_check.verify_owner(directory, &log, committee, owner)?;
     Ok(RestoredLog { log, chain, chain_index })
 }

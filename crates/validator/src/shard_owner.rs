@@ -6,7 +6,7 @@ use wildgate_node::data_dir::{FORMAT_VERSION, OWNER_FILE_NAME, read_versioned_js
 use wildgate_node::owner_file::OwnerFile;
 use wildgate_node::progress::report_progress;
 use wildgate_storage::{LOG_FILE_NAME, Log, LogReader};
-use wildgate_types::{Block, BlockData, Committee, Height, History, ValidatorIndex};
+use wildgate_types::{Block, BlockData, Committee, Height, History, Peer, ValidatorIndex};
 
 /// Samples each block whose payload is larger than all before it. Several validators can have equal shards of a
 /// small payload, and a check of all shards would slow every start.
@@ -60,7 +60,12 @@ impl OwnerCheck {
         if let Some(source) = stored.as_ref().map(|file| file.validator).filter(|&source| source != owner) {
             return Err(create_owner_error(source, owner));
         }
-        let needs_scan = self.has_foreign_sample(log, committee, owner)?
+        // The samples are only from the active file.
+        if let Some(Peer::Validator(source)) = log.get_owner().filter(|&source| source != owner.into()) {
+            return Err(create_owner_error(source, owner));
+        }
+        let needs_scan = matches!(log.get_owner(), Some(Peer::Producer(_)))
+            || self.has_foreign_sample(log, committee, owner)?
             || stored.as_ref().is_some_and(|file| file.has_foreign_data);
         let has_foreign_data = needs_scan && discard_foreign_data(log, committee, owner);
         let file = OwnerFile {
@@ -111,12 +116,12 @@ fn create_owner_error(source: ValidatorIndex, owner: ValidatorIndex) -> anyhow::
 
 /// Marks all data but the shards of `owner` as missing, until the next start. Returns whether there was any.
 fn discard_foreign_data(log: &LogReader, committee: &Committee, owner: ValidatorIndex) -> bool {
-    let missing_count = log.count_missing_heights();
+    let missing_count = log.list_missing_heights(Height(1), usize::MAX).len();
     for block in (1..=log.get_committed_height().0).filter_map(|height| log.read_block(Height(height))) {
         report_progress();
         log.read_valid_data(block.get_height(), |data| {
             has_owner(committee, &block, &data, owner).then_some(())
         });
     }
-    log.count_missing_heights() > missing_count
+    log.list_missing_heights(Height(1), usize::MAX).len() > missing_count
 }

@@ -54,6 +54,7 @@ public enum Behavior
     HideBlock,
     SplitViews,
     RaiseDeadlines,
+    ForgeCheckpoints,
 }
 
 public enum DiskMode

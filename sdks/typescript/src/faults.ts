@@ -19,7 +19,8 @@ export type Behavior =
   | "flood_certificates"
   | "hide_block"
   | "split_views"
-  | "raise_deadlines";
+  | "raise_deadlines"
+  | "forge_checkpoints";
 
 /** `{ count }` is a seeded choice of honest validators. */
 export type ValidatorSelector = number[] | { count: number } | "leader" | "all";

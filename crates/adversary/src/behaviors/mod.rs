@@ -5,6 +5,7 @@ mod discard_parent;
 mod equivocate;
 mod flood_certificates;
 mod forge_beacon;
+mod forge_checkpoints;
 mod forge_records;
 mod grind_schedule;
 mod hide_block;
@@ -20,6 +21,7 @@ mod timeout_flood;
 mod withhold_certificate;
 mod withhold_data;
 
+pub use forge_checkpoints::HistoryForger;
 pub use lie_to_clients::ResponseForger;
 use wildgate_types::Behavior;
 pub(crate) use withhold_data::withhold_shards;
@@ -40,6 +42,7 @@ pub(crate) fn create_attack(behavior: Behavior) -> Box<dyn Attack> {
         Behavior::TimeoutFlood => Box::<timeout_flood::TimeoutFlood>::default(),
         Behavior::OmitBeacon => Box::new(omit_beacon::OmitBeacon),
         Behavior::ForgeBeacon => Box::<forge_beacon::ForgeBeacon>::default(),
+        Behavior::ForgeCheckpoints => Box::new(forge_checkpoints::ForgeCheckpoints),
         Behavior::ForgeRecords => Box::<forge_records::ForgeRecords>::default(),
         Behavior::LieToClients => Box::new(lie_to_clients::LieToClients),
         Behavior::HideBlock => Box::<hide_block::HideBlock>::default(),

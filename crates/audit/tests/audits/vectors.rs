@@ -6,7 +6,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use wildgate_audit::{Verdict, audit_export};
 use wildgate_beacon::ChainInfo;
-use wildgate_consensus::Schedule;
+use wildgate_consensus::{Checkpoint, Schedule};
 use wildgate_types::merkle::{MerkleTree, hash_leaf};
 use wildgate_types::*;
 
@@ -44,6 +44,22 @@ fn the_published_export_of_version_2_is_the_sample_chain() {
         std::fs::write(path, &expected).unwrap();
     }
     assert!(std::fs::read_to_string(path).unwrap() == expected, "{path} differs from the sample's export");
+}
+
+/// Logs store checkpoints, so other bytes need a new version of their format.
+#[test]
+fn a_checkpoint_has_the_same_bytes_however_often_it_was_decoded() {
+    for (export, expected_hash) in [(EXPORT, "a99421ccced4c7bf"), (EXPORT_V2, "c96c98984559f737")] {
+        let committee = Arc::new(Committee::new(list_values(export, "/genesis").remove(0)).unwrap());
+        let [mut replayed, mut decoded] = [(); 2].map(|()| Checkpoint::new(committee.clone(), None));
+        for block in list_values::<Block>(export, "/block") {
+            decoded = Checkpoint::decode_state(committee.clone(), None, &decoded.encode_state()).unwrap();
+            decoded.append_block(&block);
+            replayed.append_block(&block);
+            assert_eq!(decoded.encode_state(), replayed.encode_state());
+        }
+        assert_eq!(hash_parts(&[&decoded.encode_state()]).to_string()[..16], *expected_hash);
+    }
 }
 
 fn format_hex(bytes: &[u8]) -> String {

@@ -22,7 +22,8 @@ fn each_behavior_fires_and_every_receipt_matches_the_log() {
     let network =
         TestNetwork::start_scenario("seed = 1\nvalidators = 4\nepoch_length = 4\nbeacon_period = \"1s\"");
     let mut receipts = Vec::new();
-    for behavior in Behavior::VARIANTS {
+    // `forge_checkpoints` acts only when a node joins, which `segments` tests.
+    for behavior in Behavior::VARIANTS.iter().filter(|&&behavior| behavior != Behavior::ForgeCheckpoints) {
         let id = network.start_fault(json!({"type": "hostile", "validators": [0], "behaviors": [behavior]}));
         // A silent validator cannot fetch a block that it missed, and then stops counting its own turns.
         let count_turns = || match behavior {

@@ -37,6 +37,7 @@ mod run_report;
 mod run_signals;
 mod rust_sdk;
 mod sandboxes;
+mod segments;
 mod shard_requests;
 mod stored_logs;
 mod suite_faults;

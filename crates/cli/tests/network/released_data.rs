@@ -10,6 +10,7 @@ use wildgate_sdk::{Genesis, RecordProof, verify_record_proof};
 
 use crate::beacon::{submit_draw, wait_for_draw};
 use crate::harness::{TestNetwork, create_command, create_http_client, expect_success, get_json, wait_until};
+use crate::segments::open_log;
 
 /// The fixtures of 0.1.0 and 0.2.0, named for their format versions, and those of 0.3.0 and 0.4.0.
 const RELEASES: [&str; 4] = ["version-1", "version-2", "release-0.3.0", "release-0.4.0"];
@@ -117,6 +118,31 @@ fn check_resumed_network(release: &str, network: &TestNetwork) {
 fn a_data_directory_resumes() {
     for release in RELEASES {
         check_resumed_network(release, &copy_network(release));
+    }
+}
+
+#[test]
+fn a_data_directory_is_sealed_and_then_resumes_from_its_checkpoints() {
+    for release in RELEASES {
+        let (network, mut settings) =
+            (copy_network(release), read_fixture::<Value>(release, "data/settings.json"));
+        settings["scenario"]["tuning"]["segment_size"] = json!("64KiB");
+        fs::write(network.get_data_dir().join("settings.json"), settings.to_string()).unwrap();
+        let stored_height = open_log(&network, "validators/0").get_committed_height();
+        check_resumed_network(release, &network);
+        network.run_successfully(&["up", "--detach"]);
+        let mut request_indexes = 0..;
+        wait_until("all stored heights are sealed", || {
+            network.submit_bet(&format!("filler-{}", request_indexes.next().unwrap()));
+            ["validators/0", "gateways/0"]
+                .iter()
+                .all(|node| open_log(&network, node).get_sealed_height() > stored_height)
+        });
+        network.run_successfully(&["down"]);
+        network.run_successfully(&["up", "--detach"]);
+        network.wait_until_settled();
+        check_stored_responses(release, &network);
+        network.run_successfully(&["audit"]);
     }
 }
 

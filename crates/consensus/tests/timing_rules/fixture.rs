@@ -91,7 +91,7 @@ impl Fixture {
             index,
             signer: Box::new(create_signer(index)),
             mac_keys: Vec::new(),
-            tuning: Tuning { block_interval: INTERVAL },
+            tuning: Tuning { block_interval: INTERVAL, ..Tuning::new(4, 1) },
             nonce: 0,
             is_first_start,
         };

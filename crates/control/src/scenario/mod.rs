@@ -6,6 +6,7 @@ mod later_faults;
 pub mod presets;
 mod validation;
 
+use bytesize::ByteSize;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use wildgate_findings::FindingSettings;
@@ -94,6 +95,10 @@ fn deserialize_hostile<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Res
 pub struct TuningOverrides {
     /// The least time between blocks under sustained load [default: from the validators per core]
     pub block_interval: Option<TimeSpan>,
+    /// The disk space of all nodes together at which a segment of the log ends [default: 512 MiB per 100 validators]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Option<String>")]
+    pub segment_size: Option<ByteSize>,
     // Scenarios and data directories of release 0.1.0 may have these keys, which have no effect.
     #[serde(skip_serializing)]
     #[schemars(skip)]
@@ -121,7 +126,10 @@ impl<'de> Deserialize<'de> for RetiredSwitch {
 
 impl TuningOverrides {
     pub fn apply_to(self, tuning: Tuning) -> Tuning {
-        Tuning { block_interval: self.block_interval.map_or(tuning.block_interval, TimeSpan::to_duration) }
+        Tuning {
+            block_interval: self.block_interval.map_or(tuning.block_interval, TimeSpan::to_duration),
+            segment_bytes: self.segment_size.map_or(tuning.segment_bytes, |size| size.as_u64()),
+        }
     }
 }
 

@@ -78,6 +78,13 @@ impl Scenario {
             let is_in_range = (1..=60_000).contains(&interval.milliseconds);
             check_field!(is_in_range, "tuning.block_interval", "is {interval}; expected 1ms to 60s");
         }
+        if let Some(size) = self.tuning.segment_size {
+            check_field!(
+                size.as_u64() >= 64 << 10,
+                "tuning.segment_size",
+                "is {size}; expected at least 64 KiB"
+            );
+        }
         Ok(())
     }
 

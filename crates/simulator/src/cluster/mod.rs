@@ -1,6 +1,7 @@
 //! The simulated processes and their event loop. `validators`, `producers` and `operators` run the
 //! processes, `threads` charges their CPU time, and `faults` changes their conditions.
 
+mod checkpoints;
 mod deliveries;
 mod fast_path;
 mod faults;
@@ -77,6 +78,8 @@ pub struct ClusterConfig {
     pub should_trace: bool,
     /// How long a validator repairs its shards after each restart.
     pub repair_durations: Range<Duration>,
+    /// The heights between checkpoints. With `None` there are none.
+    pub segment_length: Option<u64>,
     pub load: LoadShape,
     /// With `None`, computation and fsync take no time.
     pub machine: Option<MachineConfig>,
@@ -93,12 +96,13 @@ impl ClusterConfig {
             producer_count: 1,
             format_version: FormatVersion::V2,
             parameters: Parameters { epoch_length: 8, beacon_period_s: 1, ..parameters },
-            tuning: Tuning { block_interval: Duration::from_millis(40) },
+            tuning: Tuning { block_interval: Duration::from_millis(40), ..Tuning::new(4, 1) },
             twins: Vec::new(),
             max_latency: Duration::from_millis(4),
             round_trip: None,
             should_trace: false,
             repair_durations: Duration::ZERO..Duration::from_millis(30),
+            segment_length: None,
             load: LoadShape {
                 records_per_request: 3,
                 payload_bytes_per_record: 1,

@@ -73,6 +73,10 @@ fn is_view_change_message(message: &Message) -> bool {
 
 impl Cluster {
     pub(super) fn start_validator(&mut self, endpoint: ProcessIndex, is_first_start: bool) {
+        if !is_first_start {
+            self.join_network(endpoint);
+        }
+        let chain = self.restore_chain(endpoint);
         let process = &mut self.validators[endpoint];
         let producers = (0..self.config.producer_count as u16).map(ProducerId);
         let config = ReplicaConfig {
@@ -90,7 +94,7 @@ impl Cluster {
         // Opening the real log fsyncs it.
         process.disk.sync_records();
         let now = process.read_clock(self.network.now);
-        let restored = process.disk.build_restored(config.committee.clone());
+        let restored = process.disk.build_restored(chain);
         let mut participant = Participant::new(config, restored, &process.disk, now);
         if process.has_been_hostile {
             participant.mark_key_shared();
@@ -148,6 +152,7 @@ impl Cluster {
                 endpoint,
                 ScheduledEvent::Input(Box::new(Input::ShardsRepaired)),
             );
+            self.restore_history(endpoint);
         }
         self.set_timer(endpoint, deadline);
         self.apply_output(endpoint, output);

@@ -56,7 +56,9 @@ fn build_config(seed: u64, validator_count: usize, options: &SimulatedLoadOption
     let mut parameters = Parameters::new(validator_count, base.parameters.beacon_genesis_time_s);
     parameters.epoch_length = options.epoch_length.map_or(parameters.epoch_length, u32::from);
     let tuning = match options.block_interval_ms {
-        Some(interval_ms) => Tuning { block_interval: Duration::from_millis(interval_ms.into()) },
+        Some(interval_ms) => {
+            Tuning { block_interval: Duration::from_millis(interval_ms.into()), ..Tuning::new(4, 1) }
+        }
         None => Tuning::new(validator_count, core_count),
     };
     ClusterConfig {

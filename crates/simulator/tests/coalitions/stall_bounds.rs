@@ -9,15 +9,18 @@ use crate::support::*;
 
 fn check_each_behavior(validator_count: usize) {
     let hostile_count = compute_fault_limit(validator_count) as u16;
-    Behavior::VARIANTS.par_iter().for_each(|&behavior| {
-        check_seeds(1, |seed| {
-            let mut config = build_default_config(seed, validator_count);
-            config.parameters.epoch_length = 8;
-            let mut cluster = start_coalition(config, hostile_count, &[behavior]);
-            assert_bounded_delays(&mut cluster, 15 * SECOND);
-            assert!(count_actions(&cluster, behavior) > 0, "seed {seed}: {behavior} did not fire");
-        })
-    });
+    // `forge_checkpoints` acts only when a node joins, which the random scenarios test.
+    Behavior::VARIANTS.par_iter().filter(|&&behavior| behavior != Behavior::ForgeCheckpoints).for_each(
+        |&behavior| {
+            check_seeds(1, |seed| {
+                let mut config = build_default_config(seed, validator_count);
+                config.parameters.epoch_length = 8;
+                let mut cluster = start_coalition(config, hostile_count, &[behavior]);
+                assert_bounded_delays(&mut cluster, 15 * SECOND);
+                assert!(count_actions(&cluster, behavior) > 0, "seed {seed}: {behavior} did not fire");
+            })
+        },
+    );
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Random and scripted runs of the simulated cluster. Every run is also checked for all invariants.
 
 mod behaviors;
+mod checkpoints;
 mod draws;
 mod forged_views;
 mod grinding;

@@ -1,7 +1,7 @@
 //! The quick fixed set of random scenarios.
 
 use strum::VariantArray;
-use wildgate_simulator::{Profile, SimulationOptions, Summary, simulate_seed, simulate_seeds};
+use wildgate_simulator::{Profile, SimulationOptions, Statistics, Summary, simulate_seed, simulate_seeds};
 use wildgate_types::Behavior;
 
 use crate::support::get_seed_multiplier;
@@ -13,10 +13,18 @@ pub fn check_seeds(validator_count: usize, seed_count: u64, profile: Profile) ->
     summary
 }
 
+/// `forge_checkpoints` needs a hostile and a wiped validator at once, which four validators do not tolerate.
+pub fn assert_behaviors_fired(statistics: &Statistics) {
+    for behavior in Behavior::VARIANTS.iter().filter(|&&behavior| behavior != Behavior::ForgeCheckpoints) {
+        assert!(statistics.behavior_actions.contains_key(behavior), "{behavior} did not fire");
+    }
+}
+
 #[test]
 fn invariants_hold_at_4_validators() {
     let statistics = check_seeds(4, 1_000, Profile::Chaos).statistics;
-    assert_eq!(statistics.behavior_actions.len(), Behavior::VARIANTS.len());
+    assert_behaviors_fired(&statistics);
+    assert!(statistics.checkpoint_joins > 50, "{statistics:?}");
     assert!(statistics.crashes > 0 && statistics.misconduct_proofs > 0 && statistics.rejected_messages > 0);
 }
 

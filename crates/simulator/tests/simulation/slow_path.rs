@@ -3,17 +3,16 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use strum::VariantArray;
 use wildgate_simulator::{Cluster, ClusterConfig, Profile};
 use wildgate_types::{Behavior, Message, Peer};
 
-use crate::seeds::check_seeds;
+use crate::seeds::{assert_behaviors_fired, check_seeds};
 use crate::support::*;
 
 #[test]
 fn chaos_commits_at_4_validators() {
     let statistics = check_seeds(4, 400, Profile::SlowPath).statistics;
-    assert_eq!(statistics.behavior_actions.len(), Behavior::VARIANTS.len());
+    assert_behaviors_fired(&statistics);
     assert!(statistics.view_changes > 100, "{statistics:?}");
 }
 

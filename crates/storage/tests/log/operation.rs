@@ -42,7 +42,12 @@ fn late_data_fills_heights_whose_index_entries_have_left_memory() {
     assert_eq!(log.count_missing_heights(), 0);
     drop(log);
     let mut visited = Vec::new();
-    let log = Log::open_and_visit(directory.path(), NETWORK_ID, |block| visited.push(block.clone())).unwrap();
+    let visit_event = |event: wildgate_storage::ReplayEvent<'_>| {
+        if let wildgate_storage::ReplayEvent::Committed(block) = event {
+            visited.push(block.clone());
+        }
+    };
+    let log = Log::open_and_visit(directory.path(), NETWORK_ID, visit_event).unwrap();
     assert!(visited == chain.blocks[..998]);
     chain.assert_complete(&log);
     assert_eq!(log.count_missing_heights(), 0);
@@ -96,12 +101,12 @@ fn a_second_writer_another_network_and_another_version_are_refused() {
     let message = Log::open(directory.path(), Digest::default()).err().unwrap().to_string();
     assert!(message.contains(&format!("belongs to network {NETWORK_ID}")), "{message}");
 
-    let mut header = encode_value(&(*b"wildgate", 2_u32, NETWORK_ID, 0_u32));
+    let mut header = encode_value(&(*b"wildgate", 3_u32, NETWORK_ID, 0_u32));
     header.extend(crc32fast::hash(&header).to_le_bytes());
     fs::write(directory.path().join(LOG_FILE_NAME), &header).unwrap();
     assert!(matches!(
         Log::open(directory.path(), NETWORK_ID),
-        Err(StorageError::FormatVersion { version: 2, .. })
+        Err(StorageError::FormatVersion { version: 3, .. })
     ));
     assert_eq!(fs::read(directory.path().join(LOG_FILE_NAME)).unwrap(), header);
 }

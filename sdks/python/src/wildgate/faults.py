@@ -52,6 +52,7 @@ Behavior = Literal[
     "hide_block",
     "split_views",
     "raise_deadlines",
+    "forge_checkpoints",
 ]
 
 

@@ -1,0 +1,198 @@
+//! The one task that changes a log's sealed segments: it removes, seals, restores and scrubs them, in that order.
+//!
+//! No step is needed for safety, so a failed one is logged and repeated later.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context as _;
+use tokio::sync::{oneshot, watch};
+use wildgate_node::heap::trim_heap;
+use wildgate_node::node_process::StorageDamage;
+use wildgate_node::progress::report_progress;
+use wildgate_node::{NodeConfig, NodeFaults, ThreadPriority, lower_thread_priority};
+use wildgate_storage::{Floors, LogReader, Rotation, SharedLog};
+use wildgate_types::{Committee, Height, Peer, Retention};
+
+use crate::HistoryFetcher;
+use crate::boundaries::{MAX_SEGMENT_HEIGHT_COUNT, SegmentLimits};
+use crate::join::is_below_retention;
+use crate::sealing::{SealSchedule, seal_segments};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_secs(4);
+/// The rate at which all nodes together read full segments again.
+const SCRUB_BYTES_PER_S: f64 = 8e6;
+/// One rotation lists the restored segments of this many times `MAX_SEGMENT_HEIGHT_COUNT` heights.
+const RESTORED_RANGE_COUNT: usize = 16;
+
+pub trait MaintainedLog: SharedLog + Send + Sync + 'static {
+    /// `None` while the node has no file.
+    fn get_reader(&self) -> Option<LogReader>;
+
+    /// Blocks have been restored, or data has been found damaged.
+    fn request_repair(&self);
+}
+
+pub fn compute_floors(owner: Peer, retention: Retention) -> Floors {
+    let is_validator = matches!(owner, Peer::Validator(_));
+    let shard_height = if is_validator { retention.first_shard_height } else { Height(0) };
+    Floors { block_height: retention.first_height, data_height: retention.first_height.max(shard_height) }
+}
+
+#[derive(Clone)]
+pub struct Maintenance {
+    owner: Peer,
+    directory: PathBuf,
+    limits: SegmentLimits,
+    faults: watch::Receiver<NodeFaults>,
+}
+
+/// Runs `work` on spare CPU time, and returns its memory afterwards.
+async fn run_in_background<T: Send + 'static>(
+    work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    let (sender, receiver) = oneshot::channel();
+    std::thread::Builder::new().name("segments".to_owned()).spawn(move || {
+        lower_thread_priority(ThreadPriority::Background);
+        _ = sender.send(work());
+        trim_heap();
+    })?;
+    receiver.await?
+}
+
+impl Maintenance {
+    pub fn new(config: &NodeConfig, committee: Arc<Committee>, faults: watch::Receiver<NodeFaults>) -> Self {
+        let limits = SegmentLimits { committee, segment_bytes: config.tuning.segment_bytes };
+        Self { owner: config.identity, directory: config.data_dir.clone(), limits, faults }
+    }
+
+    /// Returns once the peers may have removed the log's next block. The next process then joins from a checkpoint.
+    pub async fn maintain_log(self, log: Arc<impl MaintainedLog>, fetcher: HistoryFetcher) -> StorageDamage {
+        let validator_count = self.limits.committee.get_validator_count();
+        let mut schedule = SealSchedule::new(self.owner, validator_count, Instant::now());
+        let scrub_interval = Duration::from_secs_f64(self.limits.segment_bytes as f64 / SCRUB_BYTES_PER_S);
+        let scrubbed_count = POLL_INTERVAL.div_duration_f64(scrub_interval).ceil() as usize;
+        // Both start at random, so that nodes do not scrub together, and a node that often restarts covers its log.
+        let mut scrub_time = Instant::now() + scrub_interval.mul_f64(rand::random());
+        let mut scrub_index = usize::from(rand::random::<u16>());
+        let mut applied_floors = Floors::default();
+        let mut delay = Duration::ZERO;
+        loop {
+            tokio::time::sleep(std::mem::replace(&mut delay, POLL_INTERVAL)).await;
+            let (Some(reader), retention) = (log.get_reader(), self.faults.borrow().retention) else {
+                continue;
+            };
+            let (height, floors) = (reader.get_committed_height(), compute_floors(self.owner, retention));
+            if is_below_retention(&reader, retention) {
+                let first_height = retention.first_height;
+                return StorageDamage(format!(
+                    "its log ends at height {height}, below the retained height {first_height}"
+                ));
+            }
+            let fill = self.limits.compute_fill(reader.get_sealed_height(), reader.measure_unsealed());
+            let run_steps = async {
+                if [applied_floors, reader.get_floors()] != [floors; 2] {
+                    let reader = reader.clone();
+                    run_in_background(move || Ok(reader.apply_floors(floors)?)).await?;
+                    applied_floors = floors;
+                    log.request_repair();
+                }
+                if schedule.poll_turn(Instant::now(), fill, height) {
+                    let (log, Self { owner, directory, limits, .. }) = (log.clone(), self.clone());
+                    let seal = move || seal_segments(&*log, owner, &directory, &limits);
+                    run_in_background(seal).await.context("cannot seal a segment")?;
+                    // The active file may have had heights below the floors.
+                    applied_floors = Floors::default();
+                }
+                if !reader.has_all_blocks() {
+                    self.restore_blocks(&log, &reader, &fetcher)
+                        .await
+                        .context("cannot restore old blocks")?;
+                    log.request_repair();
+                    delay = Duration::ZERO;
+                } else if Instant::now() >= scrub_time {
+                    let indexes = scrub_index..scrub_index + scrubbed_count;
+                    (scrub_time, scrub_index) = (Instant::now() + scrub_interval, indexes.end);
+                    scrub_segments(&*log, reader, indexes).await?;
+                }
+                anyhow::Ok(())
+            };
+            if let Err(error) = run_steps.await {
+                tracing::warn!("{error:#}");
+                delay = RETRY_DELAY;
+            }
+        }
+    }
+
+    /// Replaces one damaged file of blocks, or extends the log downward. The repair then fetches the data.
+    async fn restore_blocks(
+        &self,
+        log: &Arc<impl MaintainedLog>,
+        reader: &LogReader,
+        fetcher: &HistoryFetcher,
+    ) -> anyhow::Result<()> {
+        let describe_failure = |height| format!("no validator has sent those up to height {height}");
+        if let Some(range) = reader.find_damaged_segment() {
+            let blocks = fetcher.fetch_blocks(range.first_height, (range.last_height, range.last_hash)).await;
+            let (blocks, reader) =
+                (blocks.with_context(|| describe_failure(range.last_height))?, reader.clone());
+            return run_in_background(move || Ok(reader.restore_blocks(&blocks)?)).await;
+        }
+        let floor = reader.get_floors().block_height.max(Height(1));
+        let mut rotation = log.with_log(|log| Rotation::new(log))?;
+        let initial_end = rotation.get_history_end();
+        for _ in 0..RESTORED_RANGE_COUNT {
+            let end @ (end_height, _) = rotation.get_history_end();
+            if end_height < floor {
+                break;
+            }
+            let first_height =
+                Height(end_height.0 - (end_height.0 - 1) % MAX_SEGMENT_HEIGHT_COUNT).max(floor);
+            let Some(blocks) = fetcher.fetch_blocks(first_height, end).await else { break };
+            let (limits, mut blocks) = (self.limits.clone(), blocks.into_iter());
+            rotation = run_in_background(move || {
+                let take_segment =
+                    || Some(limits.take_segment(&mut blocks).0).filter(|segment| !segment.is_empty());
+                let segments: Vec<_> = std::iter::from_fn(take_segment).collect();
+                segments.iter().rev().try_for_each(|segment| rotation.prepend_blocks(segment))?;
+                Ok(rotation)
+            })
+            .await?;
+            report_progress();
+        }
+        anyhow::ensure!(rotation.get_history_end() != initial_end, describe_failure(initial_end.0));
+        let (log, owner) = (log.clone(), self.owner);
+        run_in_background(move || {
+            let checkpoint = rotation.get_reader().read_checkpoint()?.context("the log has no checkpoint")?;
+            Ok(rotation.finish(owner, &checkpoint, &*log)?)
+        })
+        .await
+    }
+}
+
+/// A start checks only the active file, so this finds the damage in segments that nobody reads.
+async fn scrub_segments(
+    log: &impl MaintainedLog,
+    reader: LogReader,
+    indexes: Range<usize>,
+) -> anyhow::Result<()> {
+    let segments = reader.list_segments();
+    if segments.is_empty() {
+        return Ok(());
+    }
+    let has_missing_data = run_in_background(move || {
+        for index in indexes.take(segments.len()) {
+            if let Err(error) = reader.scrub_segment(segments[index % segments.len()].first_height) {
+                tracing::warn!("{error}");
+            }
+        }
+        Ok(reader.count_missing_heights() > 0)
+    });
+    if has_missing_data.await? {
+        log.request_repair();
+    }
+    Ok(())
+}

@@ -1,0 +1,78 @@
+//! The record and draw counts of a chain, by span of heights.
+
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Block, Height, Position};
+
+/// There is one entry per this many heights, and readers search the blocks in between.
+const SPAN_HEIGHT_COUNT: u64 = 128;
+
+/// The records and draws up to the end of one span.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+struct Totals {
+    record_count: u64,
+    draw_count: u64,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ChainTotals {
+    height: Height,
+    /// Never empty. Span 0 is height 0 alone, and the last one ends at `height`.
+    spans: Vec<Totals>,
+}
+
+impl Default for ChainTotals {
+    fn default() -> Self {
+        Self { height: Height(0), spans: vec![Totals::default()] }
+    }
+}
+
+impl ChainTotals {
+    pub fn append_block(&mut self, block: &Block) {
+        assert_eq!(block.get_height(), self.height.get_next(), "blocks are appended in order");
+        let draw_count: u64 = block.list_headers().map(|header| u64::from(header.draw_count)).sum();
+        let draw_count = self.get_last_totals().draw_count + draw_count;
+        self.height = block.get_height();
+        self.spans.truncate(locate_span(self.height));
+        self.spans.push(Totals { record_count: block.get_end_position().0, draw_count });
+    }
+
+    pub fn get_height(&self) -> Height {
+        self.height
+    }
+
+    pub fn get_record_count(&self) -> u64 {
+        self.get_last_totals().record_count
+    }
+
+    /// A few heights, among which is that of the block that contains `position`.
+    pub fn find_record_heights(&self, position: Position) -> Option<RangeInclusive<u64>> {
+        self.find_first_span(|totals| totals.record_count > position.0)
+    }
+
+    /// The first height after `height` whose span contains a draw.
+    pub fn find_next_draw_candidate(&self, height: Height) -> Option<Height> {
+        let next_height = height.get_next();
+        let draw_count = self.spans.get(locate_span(next_height) - 1)?.draw_count;
+        let span = self.find_first_span(|totals| totals.draw_count > draw_count)?;
+        (next_height.0 <= *span.end()).then(|| next_height.max(Height(*span.start())))
+    }
+
+    fn get_last_totals(&self) -> Totals {
+        self.spans[self.spans.len() - 1]
+    }
+
+    /// `is_reached` must be monotonic in the height, and false for height 0.
+    fn find_first_span(&self, is_reached: impl Fn(&Totals) -> bool) -> Option<RangeInclusive<u64>> {
+        let index = self.spans.partition_point(|totals| !is_reached(totals));
+        let last_height = index as u64 * SPAN_HEIGHT_COUNT;
+        (index < self.spans.len())
+            .then(|| last_height + 1 - SPAN_HEIGHT_COUNT..=last_height.min(self.height.0))
+    }
+}
+
+fn locate_span(height: Height) -> usize {
+    height.0.div_ceil(SPAN_HEIGHT_COUNT) as usize
+}
