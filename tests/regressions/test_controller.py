@@ -337,3 +337,17 @@ def test_gateways_share_no_counter_file(start_network):
     first_files, second_files = map(list_memory_files, range(2))
     assert first_files
     assert first_files.isdisjoint(second_files)
+
+
+def test_starting_machine_of_low_rank_does_not_probe_every_machine(stack, create_cluster):
+    """If all machines that start together did, a launch would be quadratic in the machines."""
+    cluster = create_cluster(12, has_namespaces=False)
+    cluster.init_network("validators = 12")
+    # The gateway's machine ranks last, and the operators' machines just before it.
+    gateway_machine, operator_machine = cluster.machines[0], cluster.machines[-1]
+    port = int(gateway_machine.descriptor["control_url"].rpartition(":")[2])
+    listener = stack.enter_context(socket.create_server((gateway_machine.name, port)))
+    listener.setblocking(False)
+    cluster.start_machines([operator_machine])
+    with pytest.raises(BlockingIOError):
+        listener.accept()

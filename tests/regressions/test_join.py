@@ -95,6 +95,17 @@ def test_nothing_outlives_a_killed_run(fleet, kills_rendezvous):
     assert [list_files(fleet.get_machine_directory(index)) for index in range(4)] == [[]] * 4
 
 
+def test_signal_to_all_processes_of_a_run_leaves_a_report(fleet):
+    run, network, machines = start_run(fleet)
+    network.save_values([0])
+    send_signal(run.list_pids(), signal.SIGTERM)
+    report = json.loads(run.process.stdout.readline())
+    assert run.wait_for_exit() == 128 + signal.SIGTERM
+    assert "supervisor" not in [check["name"] for check in report["checks"]], report["checks"]
+    assert [machine.wait_for_exit() for machine in machines] == [0] * 4
+    assert not network.directory.exists()
+
+
 def test_restarted_machine_rejoins_and_empty_one_is_a_replacement(fleet):
     run, network, machines = start_run(fleet)
     network.save_values([0])
@@ -248,3 +259,29 @@ def test_machine_survives_a_partition_from_the_rendezvous_until_its_timeout(stac
     assert network.retry_write().status == 200
     run.process.kill()
     assert wait_for_exits(pids[2])
+
+
+def test_first_launch_needs_no_status_queries(fleet):
+    """Each validator would query a quorum, which is quadratic in the validators."""
+    _, network, _ = start_run(fleet)
+    network.save_values([0])
+
+    def list_counters():
+        counters = [node["report"]["counters"] for node in network.get_state()["validators"]]
+        return all(any(name.startswith("messages_sent.") for name in entry) for entry in counters) and counters
+
+    counters = require_setup(wait_until(list_counters, 30), "a validator has reported no traffic")
+    assert [entry.get("messages_sent.status_request", 0) for entry in counters] == [0] * 8
+
+
+def test_report_has_the_log_of_a_node_that_failed_on_a_machine(tmp_path, fleet):
+    run, network, _ = start_run(fleet, "--report-dir", tmp_path / "report")
+    network.save_values([0])
+    expected_log = (fleet.get_machine_directory(1) / "logs/validator-5.log").read_text()
+    require_setup(expected_log, "the validator has logged nothing")
+    send_signal([network.get_state()["validators"][5]["pid"]], signal.SIGKILL)
+    require_setup(wait_until(lambda: network.get_state()["validators"][5]["failure"], 30), "no failure is reported")
+    [check] = [check for check in run.finish_run()["checks"] if check["verdict"] != "passed"]
+    assert check["detail"].endswith("; see node-logs/validator-5.log beside the report")
+    assert "machine1" not in check["detail"]
+    assert (tmp_path / "report/node-logs/validator-5.log").read_text().startswith(expected_log)

@@ -1,16 +1,20 @@
 //! Gathers the input of the report of `wildgate run`.
 
+use std::io::Write;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use wildgate_audit::AuditReport;
+use wildgate_control::control_client::FAILURE_LOGS_PATH;
 use wildgate_control::timeline::{Outage, OutageCause, Sample};
-use wildgate_control::{DataDir, NetworkSnapshot, NetworkState, NodeState, Role, Timeline};
+use wildgate_control::{DataDir, LaunchedNetwork, NetworkSnapshot, NetworkState, NodeState, Role, Timeline};
 use wildgate_findings::{FindingList, FindingName};
-use wildgate_node::data_dir::{remove_empty_directory, remove_file};
+use wildgate_node::data_dir::{remove_empty_directory, remove_file, replace_contents};
 use wildgate_report::{
     Check, CheckKind, FailedTest, FailureLevel, Interruption, RunInput, RunReport, Verdict,
 };
+use wildgate_types::Peer;
 
 use crate::repeat_command::{SCENARIO_FILE_NAME, create_repeat_command};
 use crate::run_checks::list_coverage_checks;
@@ -19,6 +23,7 @@ pub const SUPERVISOR_CHECK_NAME: &str = "supervisor";
 const LOG_DIRECTORY_NAME: &str = "node-logs";
 /// Without a report directory, a check quotes this much of a log.
 const QUOTED_LOG_LINE_COUNT: usize = 5;
+const LOG_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct FinishedRun<'a> {
     pub data_dir: &'a Path,
@@ -135,12 +140,29 @@ fn quote_log(log_path: &Path) -> Option<String> {
     (!quote.is_empty()).then(|| format!("; its log ends with:\n{quote}"))
 }
 
+/// Copies the logs of the nodes that have failed on other machines into the data directory of the run.
+pub async fn fetch_failure_logs(network: &LaunchedNetwork, state: &NetworkState) -> Result<()> {
+    let is_remote =
+        |node| network.get_descriptor().get_node(node).is_some_and(|entry| entry.data_dir.is_none());
+    if !state.list_nodes().any(|node| node.failure.is_some() && is_remote(node.role.to_identity(node.index)))
+    {
+        return Ok(());
+    }
+    let logs =
+        network.get_control().query_machines::<Vec<(Peer, String)>>(FAILURE_LOGS_PATH, LOG_TIMEOUT).await;
+    for (node, text) in logs.into_iter().flatten().filter(|(node, _)| is_remote(*node)) {
+        let path = DataDir::new(network.get_data_dir())?.get_log_path(node);
+        replace_contents(&path, false, |file| file.write_all(text.as_bytes()))?;
+    }
+    Ok(())
+}
+
 /// The tests ran without a node that the scenario specifies, so their result is not about that scenario.
 /// The node's log may be in a temporary directory, so the check keeps it.
 fn check_process(run: &FinishedRun, node: &NodeState) -> Option<Check> {
     let failure = node.failure.as_ref()?;
     let log_path = DataDir::new(run.data_dir).ok()?.get_log_path(node.role.to_identity(node.index));
-    let cause = failure.strip_suffix(&format!("; see {}", log_path.display())).unwrap_or(failure);
+    let cause = failure.rsplit_once("; see /").map_or(failure.as_str(), |(cause, _)| cause);
     let log_file = run.report_directory.and_then(|directory| copy_log(&log_path, directory));
     let reference = match &log_file {
         Some(log_file) => format!("; see {log_file} beside the report"),

@@ -25,6 +25,8 @@ use crate::timeline::Timeline;
 
 /// Of `GET /v1/trace`: the `offset` of the next page.
 pub const TRACE_OFFSET_HEADER: &str = "wildgate-trace-offset";
+/// Returns each node of the machine that has exited without a fault, with the end of its log.
+pub const FAILURE_LOGS_PATH: &str = "/v1/machine/failure-logs";
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);

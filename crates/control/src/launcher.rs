@@ -50,6 +50,8 @@ pub struct LaunchOptions {
     pub access: AccessOptions,
     /// The machine to start, of a network that `init_network` wrote.
     pub host: Option<String>,
+    /// For a machine whose controller starts after it: how much longer it waits for that one before it campaigns itself.
+    pub election_delay: Option<Duration>,
     pub machines: MachineOptions,
     /// Gets the progress and the warnings of a launch on `machines`.
     pub print_notice: Option<fn(String)>,
@@ -100,6 +102,7 @@ pub struct LaunchRequest {
     pub scenario: Scenario,
     /// Whether the user has chosen the scenario's seed. It is set only with `machines`.
     pub has_seed: bool,
+    pub election_delay: Option<Duration>,
     pub machines: MachineOptions,
     pub port: Option<u16>,
     pub access: AccessOptions,
@@ -192,6 +195,7 @@ impl LaunchedNetwork {
             expired_lease: get_expired_lease(),
             scenario,
             has_seed,
+            election_delay: options.election_delay,
             machines: options.machines,
             port: options.network.port,
             access: options.access,

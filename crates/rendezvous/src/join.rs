@@ -18,7 +18,9 @@ use wildgate_control::{
 
 use crate::channel::{Channel, ChannelError};
 use crate::machine_directory::MachineDirectory;
-use crate::messages::{Assignment, Hello, MachineMessage, RendezvousMessage, format_version};
+use crate::messages::{
+    Assignment, CONTROLLER_START_TIMEOUT, Hello, MachineMessage, RendezvousMessage, format_version,
+};
 use crate::ports::PortReservation;
 use crate::read_join_token;
 use crate::server::HANDSHAKE_TIMEOUT;
@@ -181,7 +183,9 @@ impl Machine {
                 }
                 RendezvousMessage::Share(share) => self.directory.install_share(&share, &host)?,
                 RendezvousMessage::FileChunk { path, bytes } => self.directory.append_chunk(path, &bytes)?,
-                RendezvousMessage::Start => next_message = self.launch_supervisor(&host).await?,
+                RendezvousMessage::Start { awaits_controller } => {
+                    next_message = self.launch_supervisor(&host, awaits_controller).await?
+                }
                 RendezvousMessage::Stop { failure } => return Ok(ExitCause::NetworkEnded { failure }),
             }
         }
@@ -221,11 +225,20 @@ impl Machine {
     }
 
     /// Returns the message that has interrupted the launch, if any.
-    async fn launch_supervisor(&mut self, host: &str) -> Result<Option<RendezvousMessage>> {
+    async fn launch_supervisor(
+        &mut self,
+        host: &str,
+        awaits_controller: bool,
+    ) -> Result<Option<RendezvousMessage>> {
         if self.network.is_none() {
             self.directory.close_file()?;
             let data_dir = Some(self.directory.data_dir.get_path().to_owned());
-            let options = LaunchOptions { data_dir, host: Some(host.to_owned()), ..LaunchOptions::default() };
+            let options = LaunchOptions {
+                data_dir,
+                host: Some(host.to_owned()),
+                election_delay: awaits_controller.then_some(CONTROLLER_START_TIMEOUT),
+                ..LaunchOptions::default()
+            };
             let interruption = self.channel.as_mut().expect("a session has a channel").receive_message();
             self.has_launched = true;
             match LaunchedNetwork::start_with_interruption(options, interruption).await? {

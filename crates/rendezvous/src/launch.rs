@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use wildgate_control::access::read_token_variable;
 use wildgate_control::launcher::{LaunchRequest, LaunchResponse};
@@ -19,7 +20,9 @@ use wildgate_control::rendezvous::{JOIN_TOKEN_VARIABLE, RendezvousAddress, Rende
 use wildgate_control::snapshot::SnapshotFile;
 use wildgate_control::spread_network::{SpreadNetwork, create_spread_settings};
 use wildgate_control::temporary_dir::TemporaryDataDir;
-use wildgate_control::{ControlClient, DataDir, NetworkDescriptor, NetworkState, Role, StopSignals};
+use wildgate_control::{
+    ControlClient, DataDir, NetworkDescriptor, NetworkState, ProcessState, Role, StopSignals,
+};
 use wildgate_node::data_dir::{
     FORMAT_VERSION, open_log, remove_directory, remove_file, write_json, write_json_durably,
 };
@@ -206,7 +209,12 @@ async fn wait_until_ready(descriptor: &NetworkDescriptor) -> Result<NetworkState
         let start_time = Instant::now();
         let cause = match client.get_state().await {
             Ok(state) if state.is_ready => return Ok(state),
-            Ok(NetworkState { pending, .. }) => {
+            Ok(state) => {
+                if let Some(node) = state.list_nodes().find(|node| node.process == ProcessState::Failed) {
+                    let cause = node.failure.as_deref().unwrap_or_default();
+                    bail!("{} {} at {} failed at start-up: {cause}", node.role, node.index, node.url);
+                }
+                let pending = state.pending;
                 if pending.len() < min_pending_count {
                     (min_pending_count, progress_time) = (pending.len(), start_time);
                 }
@@ -245,6 +253,7 @@ impl Rendezvous {
     async fn launch_network(&mut self, stored_network: Option<SpreadNetwork>) -> Result<LaunchResponse> {
         let machine_count = self.request.machines.machine_count.context("the request has no machines")?;
         send_notice(format!("wildgate: waiting for {machine_count} machines at {}", self.address));
+        let is_new = stored_network.is_none();
         let network = match stored_network {
             Some(network) => network,
             None => {
@@ -252,7 +261,7 @@ impl Rendezvous {
                 self.create_network()?
             }
         };
-        let descriptor = self.start_machines(network)?;
+        let descriptor = self.start_machines(network, is_new)?;
         // The network becomes ready without a machine that is lost meanwhile.
         let is_started = |machine: &JoinedMachine| machine.state == MachineState::Started;
         let mut tables = self.server.table.subscribe();
@@ -344,11 +353,14 @@ impl Rendezvous {
     }
 
     /// Returns the descriptor for clients.
-    fn start_machines(&self, network: SpreadNetwork) -> Result<NetworkDescriptor> {
+    fn start_machines(&self, network: SpreadNetwork, is_new: bool) -> Result<NetworkDescriptor> {
         let (mut descriptor, mut settings) = (network.create_descriptor(), network.settings.clone());
         settings.apply_launch_options(self.request.port, &self.request.access)?;
         // That machine is the first controller, so it need not forward the clients' requests.
-        descriptor.select_machine(settings.placement.rank_machines(&settings.scenario)[0]);
+        let controller = settings.placement.rank_machines(&settings.scenario)[0];
+        descriptor.select_machine(controller);
+        let pending_controller =
+            watch::Sender::new(is_new.then(|| settings.placement.hosts[controller].clone()));
         descriptor.supervisor_pid = Some(std::process::id());
         descriptor.data_dir = Some(self.request.data_dir.get_path().to_owned());
         network.write_client_files(&self.data_dir)?;
@@ -365,6 +377,7 @@ impl Rendezvous {
             network,
             share_template,
             restored_dir,
+            pending_controller,
         })));
         Ok(descriptor)
     }

@@ -1,8 +1,13 @@
 //! What a machine and the rendezvous send each other, in the order of the types' declarations.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::share::Share;
+
+/// How long the first controller of a new network waits for the other machines to start.
+pub(crate) const CONTROLLER_START_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Machines must have the same release as their rendezvous.
 pub(crate) fn format_version() -> String {
@@ -28,22 +33,15 @@ pub(crate) enum RendezvousMessage {
     /// The machine may not join, for this reason. Its encoding must stay the same in all releases.
     Refusal(String),
     /// Answers `Hello`. The machine reserves `port_count` ports.
-    Offer {
-        port_count: u16,
-        assignment: Option<Assignment>,
-    },
+    Offer { port_count: u16, assignment: Option<Assignment> },
     /// Only for a machine that `needs_share`, and once all have joined.
     Share(Share),
     /// Follows `Share` in a network from `--from`. `path` is relative to the data directory, and `bytes` are appended.
-    FileChunk {
-        path: String,
-        bytes: Vec<u8>,
-    },
-    Start,
+    FileChunk { path: String, bytes: Vec<u8> },
+    /// With `awaits_controller`, the machine that becomes the controller starts within `CONTROLLER_START_TIMEOUT`.
+    Start { awaits_controller: bool },
     /// Possible at any time. The machine closes the connection once its processes have exited.
-    Stop {
-        failure: Option<String>,
-    },
+    Stop { failure: Option<String> },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

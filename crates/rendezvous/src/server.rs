@@ -16,12 +16,16 @@ use wildgate_control::placement::parse_loopback_address;
 use wildgate_control::spread_network::SpreadNetwork;
 
 use crate::channel::{Channel, ChannelError, SILENCE_TIMEOUT};
-use crate::messages::{Assignment, Hello, MachineMessage, RendezvousMessage, format_version};
+use crate::messages::{
+    Assignment, CONTROLLER_START_TIMEOUT, Hello, MachineMessage, RendezvousMessage, format_version,
+};
 use crate::share::Share;
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Further connections wait in the listener's backlog.
 const MAX_HANDSHAKE_COUNT: usize = 256;
+/// A connection that outlasts this has a live machine at its other end.
+const STALE_CONNECTION_TIMEOUT: Duration = SILENCE_TIMEOUT.saturating_add(Duration::from_secs(2));
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const FILE_CHUNK_BYTES: u64 = 1 << 20;
 
@@ -55,6 +59,9 @@ pub(crate) struct RunningNetwork {
     pub share_template: Share,
     /// Has the nodes' files of each host, in a network from `--from`.
     pub restored_dir: PathBuf,
+    /// The host of the first controller of a new network, until it starts. It starts last, so that one election reaches
+    /// all machines, and each knows that it has missed no receipt.
+    pub pending_controller: watch::Sender<Option<String>>,
 }
 
 #[derive(Clone)]
@@ -201,7 +208,7 @@ impl Server {
         // The connection of a machine that has lost power ends only with a keepalive.
         let is_free =
             |table: &MachineTable| table.machines.get(host).is_none_or(|machine| !machine.is_connected);
-        let _ = timeout(SILENCE_TIMEOUT, self.table.subscribe().wait_for(is_free)).await.map(drop);
+        let _ = timeout(STALE_CONNECTION_TIMEOUT, self.table.subscribe().wait_for(is_free)).await.map(drop);
         self.check_vacancy(host)?;
         let phase = self.phase.borrow().clone();
         let assignment = match phase {
@@ -262,13 +269,50 @@ impl Server {
                 Some(MachineMessage::Join { .. }) => bail!(ChannelError::InvalidMessage),
                 None => {
                     let phase = phases.borrow_and_update().clone();
-                    announce_phase(channel, phase, host, needs_share).await?;
+                    self.announce_phase(channel, phase, host, needs_share).await?;
                     continue;
                 }
             };
             self.table
                 .send_modify(|table| table.machines.get_mut(host).expect("it is connected").state = state);
         }
+    }
+
+    async fn announce_phase(
+        &self,
+        channel: &mut Channel,
+        phase: ServerPhase,
+        host: &str,
+        needs_share: bool,
+    ) -> Result<()> {
+        let message = match phase {
+            ServerPhase::Gathering => return Ok(()),
+            ServerPhase::Running(network) => {
+                if needs_share {
+                    network.send_share(channel, host).await?;
+                }
+                if network.pending_controller.borrow().as_deref() == Some(host) {
+                    self.wait_for_other_machines(host).await;
+                    network.pending_controller.send_replace(None);
+                }
+                RendezvousMessage::Start { awaits_controller: network.pending_controller.borrow().is_some() }
+            }
+            ServerPhase::Stopping { failure } => RendezvousMessage::Stop { failure },
+        };
+        Ok(channel.send_message(&message).await?)
+    }
+
+    /// Returns once no machine but `host` is still starting.
+    async fn wait_for_other_machines(&self, host: &str) {
+        let is_starting = |(other, machine): (&String, &JoinedMachine)| {
+            other != host && machine.is_connected && machine.state == MachineState::Joined
+        };
+        let mut tables = self.table.subscribe();
+        let _ = timeout(
+            CONTROLLER_START_TIMEOUT,
+            tables.wait_for(|table| !table.machines.iter().any(is_starting)),
+        )
+        .await;
     }
 
     fn remove_machine(&self, host: &str) {
@@ -281,25 +325,6 @@ impl Server {
             }
         });
     }
-}
-
-async fn announce_phase(
-    channel: &mut Channel,
-    phase: ServerPhase,
-    host: &str,
-    needs_share: bool,
-) -> Result<()> {
-    let message = match phase {
-        ServerPhase::Gathering => return Ok(()),
-        ServerPhase::Running(network) => {
-            if needs_share {
-                network.send_share(channel, host).await?;
-            }
-            RendezvousMessage::Start
-        }
-        ServerPhase::Stopping { failure } => RendezvousMessage::Stop { failure },
-    };
-    Ok(channel.send_message(&message).await?)
 }
 
 #[cfg(test)]

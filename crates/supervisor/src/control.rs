@@ -14,6 +14,7 @@ use axum::{Json, Router};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use wildgate_api::Problem;
+use wildgate_control::control_client::FAILURE_LOGS_PATH;
 use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::history::CONFIRMATIONS_PATH;
 use wildgate_control::snapshot::{NODE_FILES_PATH, read_node_files};
@@ -26,6 +27,7 @@ use crate::attribution::{list_faults, report_test};
 use crate::audit_lease::create_audit_lease_routes;
 use crate::controller::{create_protocol_routes, forward_to_controller};
 use crate::dashboard::create_dashboard_routes;
+use crate::failure_logs::list_failure_logs;
 use crate::fault_commands::{change_counters, end_fault, heal_network, start_fault};
 use crate::gateway_ownership::{ADOPTIONS_PATH, commit_adoption};
 use crate::openapi::build_openapi_document;
@@ -92,6 +94,7 @@ fn create_machine_routes() -> Router<Arc<Supervisor>> {
         .route("/v1/machine/gateways", post(adopt_gateway))
         .route(CONFIRMATIONS_PATH, get(list_confirmations))
         .route(MACHINE_TRACE_PATH, post(get_machine_trace))
+        .route(FAILURE_LOGS_PATH, get(list_failure_logs))
         .route(NODE_FILES_PATH, get(list_node_files))
         .merge(create_protocol_routes())
         .layer(DefaultBodyLimit::max(MAX_MACHINE_MESSAGE_BYTES))

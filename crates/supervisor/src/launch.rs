@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::net::TcpListener;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
@@ -17,7 +18,7 @@ use wildgate_control::launcher_pipe::{
     LAUNCHER_CLOSE_TIMEOUT, LauncherPipe, send_launch_result, send_to_launcher,
 };
 use wildgate_control::lock::{acquire_lock, set_expired_lease};
-use wildgate_control::plan::{FaultPlan, READY_TIMEOUT};
+use wildgate_control::plan::{FaultPlan, PersistentFaultState, READY_TIMEOUT};
 use wildgate_control::settings::Settings;
 use wildgate_control::signals::StopSignals;
 use wildgate_control::snapshot::{RestoreSummary, remove_interrupted_restore};
@@ -60,7 +61,7 @@ async fn serve_as_supervisor() -> Result<()> {
     let (supervisor, listener, restore_summary) =
         prepare_supervisor(&request).await.inspect_err(|error| send_launch_result(Err(error)))?;
     let result = tokio::select! {
-        result = supervisor.run_network(restore_summary) => result,
+        result = supervisor.run_network(restore_summary, request.election_delay) => result,
         result = control::serve_control(Arc::clone(&supervisor), listener) => result,
         _ = signals.receive_signal() => Ok(()),
         () = launcher.wait_for_close() => Ok(()),
@@ -189,6 +190,7 @@ async fn prepare_supervisor(
         fault_log: VecDeque::new(),
         is_history_stored: false,
         stored_descriptor: None,
+        described_state: PersistentFaultState::default(),
     };
     let instance_id = addresses.get_http_access().instance_id;
     let machine_trace = MachineTrace::new(request.scenario.findings.clone(), addresses.settings.is_spread());
@@ -251,9 +253,13 @@ fn check_and_fsync_files(data_dir: &DataDir, is_generated: bool) -> Result<()> {
 
 impl Supervisor {
     /// Returns only an error, or when the data directory is removed.
-    async fn run_network(self: &Arc<Self>, restore_summary: Option<RestoreSummary>) -> Result<()> {
+    async fn run_network(
+        self: &Arc<Self>,
+        restore_summary: Option<RestoreSummary>,
+        election_delay: Option<Duration>,
+    ) -> Result<()> {
         let report_launch = async {
-            let descriptor = self.launch_nodes().await?;
+            let descriptor = self.launch_nodes(election_delay).await?;
             send_launch_result(Ok(LaunchResponse {
                 descriptor,
                 initial_state: self.get_network_state(),
@@ -271,9 +277,11 @@ impl Supervisor {
         }
     }
 
-    async fn launch_nodes(&self) -> Result<NetworkDescriptor> {
+    async fn launch_nodes(&self, election_delay: Option<Duration>) -> Result<NetworkDescriptor> {
         let (data_dir, is_spread) = (self.environment.data_dir.clone(), self.get_settings().is_spread());
-        let is_generated = !is_spread && !self.state.lock().history.was_ready;
+        // Only the files from `init` have passed through the user's hands before their first launch.
+        let is_generated =
+            self.get_settings().placement.base_port.is_none() && !self.state.lock().history.was_ready;
         // Clients take the file's presence as readiness, and its ports are those of the last launch.
         if !is_spread {
             let previous_path = data_dir.get_previous_descriptor_path();
@@ -285,7 +293,7 @@ impl Supervisor {
         if is_spread {
             self.compare_confirmations().await?;
         }
-        self.join_network().await?;
+        self.join_network(election_delay).await?;
         if is_spread {
             self.apply_plan().await?;
         }

@@ -10,6 +10,7 @@ mod audit_lease;
 mod control;
 mod controller;
 mod dashboard;
+mod failure_logs;
 mod fault_commands;
 mod findings;
 mod gateway_files;
@@ -43,7 +44,7 @@ use wildgate_control::addresses::NetworkAddresses;
 use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::fault::{FaultId, FaultRecord};
 use wildgate_control::history::MachineHistory;
-use wildgate_control::plan::FaultPlan;
+use wildgate_control::plan::{FaultPlan, PersistentFaultState};
 use wildgate_control::settings::Settings;
 use wildgate_node::data_dir::DataDir;
 use wildgate_types::{Peer, Tuning};
@@ -88,6 +89,8 @@ struct State {
     is_history_stored: bool,
     /// The contents of `network.json`, to skip writes that change nothing.
     stored_descriptor: Option<NetworkDescriptor>,
+    /// The state from which `stored_descriptor` was last derived.
+    described_state: PersistentFaultState,
 }
 
 struct LocalNode {

@@ -259,6 +259,11 @@ impl Supervisor {
             && *self.phase.borrow() < LifecyclePhase::Stopping;
         let mut history = state.build_history(&state.plan);
         history.was_ready |= state.plan.ready_clock_ms.is_some();
+        // A validator that may have missed a receipt first queries a quorum. If all did, a launch would be quadratic.
+        let may_be_late = self.has_other_machines()
+            && (!state.replica.precedes_first_launch
+                || settings.copy_id != 0
+                || confirmed_height > Height(0));
         let (plan, mut updates) = (&state.plan, Vec::new());
         let (confirmation_time, timeout) =
             (state.replica.get_confirmation_time(), compute_silence_timeout(settings));
@@ -282,9 +287,8 @@ impl Supervisor {
                 // A snapshot may lack one operator's files, which only a later start copies from the others.
                 let is_restored_operator = role == Role::Operator && settings.copy_id != 0;
                 next.is_first_start = history.is_replacement == Some(false) && !is_restored_operator;
-                // Gateways confirm writes before the network is ready, and those of other machines at any time.
-                next.was_network_ready =
-                    history.was_ready || history.has_committed || settings.placement.hosts.len() > 1;
+                // Gateways confirm writes before the network is ready.
+                next.was_network_ready = history.was_ready || history.has_committed || may_be_late;
             }
             next.is_launch_complete = role == Role::Gateway && plan.ready_clock_ms.is_some();
             if role == Role::Gateway && settings.scenario.get_node_count(role) > 1 {
@@ -330,7 +334,7 @@ impl Supervisor {
         state.update_state_losses(&self.environment.data_dir, &mut history.lasting);
         self.store_history(state, history)?;
         state.plan.lasting.clone_from(&state.history.lasting);
-        if *self.phase.borrow() != LifecyclePhase::Launching {
+        if *self.phase.borrow() != LifecyclePhase::Launching && !self.is_descriptor_current(state) {
             self.store_descriptor(state)?;
         }
         Ok(())
@@ -427,6 +431,19 @@ impl Supervisor {
         tokio::time::sleep(COALESCE_INTERVAL).await;
     }
 
+    /// Takes no time per remote node, unlike `store_descriptor`, because each heartbeat needs it.
+    fn is_descriptor_current(&self, state: &State) -> bool {
+        let (Some(descriptor), lasting) = (&state.stored_descriptor, &state.plan.lasting) else {
+            return false;
+        };
+        let has_pid = |(identity, node): (&Peer, &LocalNode)| {
+            let entry = descriptor.get_node(*identity);
+            entry
+                .is_some_and(|entry| entry.data_dir.is_some() && entry.pid == node.handle.status.borrow().pid)
+        };
+        state.described_state == *lasting && state.nodes.iter().all(has_pid)
+    }
+
     pub(crate) fn store_descriptor(&self, state: &mut State) -> Result<NetworkDescriptor> {
         let data_dir = &self.launch_dir;
         let mut descriptor = self.addresses.create_descriptor(&state.plan.lasting);
@@ -452,6 +469,7 @@ impl Supervisor {
             remove_file(&self.environment.data_dir.get_previous_descriptor_path())?;
             state.stored_descriptor = Some(descriptor.clone());
         }
+        state.described_state.clone_from(&state.plan.lasting);
         Ok(descriptor)
     }
 }

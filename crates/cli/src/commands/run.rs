@@ -19,7 +19,7 @@ use crate::arguments::{DataDirArguments, LaunchArguments};
 use crate::output::print_diagnostic;
 use crate::run_report::{
     FinishedRun, SUPERVISOR_CHECK_NAME, check_supervisor, create_report, create_unobserved_snapshot,
-    prepare_report_directory, print_if_failed, recreate_report_directory,
+    fetch_failure_logs, prepare_report_directory, print_if_failed, recreate_report_directory,
 };
 use crate::trace_file::{has_served_read, write_trace_file};
 use crate::user_command::{CommandOutcome, convert_signal, run_user_command};
@@ -146,6 +146,7 @@ async fn run_and_audit(
     };
     let audit =
         audit_network(network, start_height, snapshot.state.confirmed_block, signals, &mut stop_signal).await;
+    print_if_failed(fetch_failure_logs(network, &snapshot.state).await);
     // The command's exit can be noticed before the signal or the stop that caused it.
     let fatal_signal =
         stop_signal.map(Signal::as_raw).filter(|signal| convert_signal(*signal) == command_exit_code);

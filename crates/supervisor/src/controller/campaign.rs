@@ -20,6 +20,8 @@ pub(super) struct Campaign {
     /// The union of the machines' `Vote::lasting`.
     pub reported_state: PersistentFaultState,
     has_network_run: bool,
+    /// By machine, the `Vote::process_id` of the supervisors that have answered before any node of the network has run.
+    initial_process_ids: BTreeMap<usize, u64>,
     /// By launch number, the clocks of the launches that machines run.
     launch_clocks: BTreeMap<u64, NetworkClock>,
     /// From the first proposal of a plan: its version, and the clock of its launch.
@@ -36,7 +38,10 @@ impl Campaign {
 
     /// `phase` is that of the request.
     pub fn handle_vote(&mut self, machine: usize, phase: Phase, vote: Vote) {
-        let Vote { response, running_launch, has_run, lasting, first_incarnations } = vote;
+        let Vote { response, running_launch, has_run, process_id, lasting, first_incarnations } = vote;
+        if self.launch.is_none() {
+            self.initial_process_ids.insert(machine, process_id);
+        }
         if let Some((launch_number, clock_ms)) = running_launch {
             self.launch_clocks.entry(launch_number).or_insert(NetworkClock::new(clock_ms));
         }
@@ -71,6 +76,10 @@ impl State {
             confirmed_height: self.get_confirmed_height(),
             catch_up_height: self.links.catch_up_height,
             report_id: None,
+            initial_process_id: campaign
+                .launch
+                .as_ref()
+                .and(campaign.initial_process_ids.get(&receiver).copied()),
         })
     }
 }
@@ -92,6 +101,7 @@ impl Supervisor {
             own_step: None,
             reported_state: PersistentFaultState::default(),
             has_network_run: false,
+            initial_process_ids: BTreeMap::new(),
             launch_clocks: BTreeMap::new(),
             launch: None,
             unconfirmed_time: Instant::now(),
@@ -152,6 +162,9 @@ impl Supervisor {
                 .is_some();
         }
         let previous = campaign.proposer.get_latest().value.as_ref();
+        if previous.is_some() || campaign.has_network_run {
+            campaign.initial_process_ids.clear();
+        }
         let (plan, clock) = match previous.and_then(|plan| campaign.launch_clocks.remove(&plan.launch_number))
         {
             Some(clock) => (None, clock),

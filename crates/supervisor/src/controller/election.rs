@@ -121,7 +121,9 @@ impl Supervisor {
             if has_leader == Some(true) {
                 tokio::time::sleep(CONTACT_TIMEOUT).await;
             }
-            if has_leader.is_none() || needs_statuses {
+            // A campaign connects to every machine, so not all machines that start together may run one.
+            let is_candidate = || self.list_better_machines().len() < MAX_CANDIDATE_COUNT;
+            if needs_statuses || (has_leader.is_none() && is_candidate()) {
                 self.run_campaign(failed_controller).await;
             }
             // Another candidate may have ended that campaign.
@@ -135,7 +137,8 @@ impl Supervisor {
     }
 
     /// Call once at the start. Returns when the nodes may start, or when this machine finds no majority.
-    pub(crate) async fn join_network(&self) -> anyhow::Result<()> {
+    /// With an `election_delay`, it returns at once, and this machine waits that much longer for a controller to contact it.
+    pub(crate) async fn join_network(&self, election_delay: Option<Duration>) -> anyhow::Result<()> {
         if !self.has_other_machines() {
             self.start_campaign(&mut self.state.lock(), None);
             return Ok(());
@@ -144,6 +147,10 @@ impl Supervisor {
             // The incarnation is durable before others hear it, so that a restart is not a replacement.
             let state = &mut *self.state.lock();
             self.store_history(state, state.history.clone())?;
+            if let Some(delay) = election_delay {
+                state.replica.election_timer_start += delay;
+                return Ok(());
+            }
         }
         if self.find_leader(None, false).await.is_some() {
             self.wait_for_state(ADMISSION_TIMEOUT, |state| {

@@ -34,6 +34,8 @@ pub(crate) struct ExchangeRequest {
     pub catch_up_height: Height,
     /// That of the last response on this link. It proves that this request is more recent.
     pub report_id: Option<u64>,
+    /// The `Vote::process_id` that the receiver's machine had sent when this controller proposed the network's first plan.
+    pub initial_process_id: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,6 +58,8 @@ pub(crate) struct Vote {
     /// The `launch_number` of the plan that the machine runs, and its clock.
     pub running_launch: Option<(u64, u64)>,
     pub has_run: bool,
+    /// Random for each start of the machine's supervisor.
+    pub process_id: u64,
     /// Present if it adds to that of the machine's accepted plan.
     pub lasting: Option<PersistentFaultState>,
     /// See `MachineHistory::first_incarnations`.

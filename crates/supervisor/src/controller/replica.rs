@@ -48,6 +48,9 @@ pub(crate) struct Replica {
     /// The installed plan was the latest committed one at some moment after this time.
     pub(super) confirmation_time: Option<Instant>,
     sent_report: Option<SentReport>,
+    process_id: u64,
+    /// Whether this supervisor has started before any node of the network, and so before any receipt.
+    pub precedes_first_launch: bool,
 }
 
 impl Replica {
@@ -66,6 +69,8 @@ impl Replica {
             election_timer_start: Instant::now(),
             confirmation_time: None,
             sent_report: None,
+            process_id: rand::random(),
+            precedes_first_launch: false,
         })
     }
 
@@ -113,6 +118,7 @@ impl State {
                 .has_plan()
                 .then(|| (self.plan.launch_number, self.clock.get_time_ms())),
             has_run: *was_ready || *has_committed,
+            process_id: self.replica.process_id,
             lasting: self.find_unreported_state(),
             first_incarnations: first_incarnations.clone(),
         }
@@ -170,6 +176,7 @@ impl Supervisor {
         state.links.confirmed_height = state.links.confirmed_height.max(request.confirmed_height);
         state.links.catch_up_height = state.links.catch_up_height.max(request.catch_up_height);
         state.replica.confirmation_time = state.replica.confirmation_time.max(report_time);
+        state.replica.precedes_first_launch |= request.initial_process_id == Some(state.replica.process_id);
         state.replica.is_voter = membership.is_voter(settings.machine, voter);
         if state.replica.is_voter && state.history.is_replacement.is_none() {
             tracing::info!(generation = voter.generation, "the other machines have admitted this one");
