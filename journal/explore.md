@@ -77,6 +77,7 @@ A second reader compared the schedules with the faults that exist, and with the 
 | A timeout under a long delay never counted | A service that gives up after its own timeout usually shows only as a test that waits in vain. | It counts if the run outlasts twice the delay, a backoff and 1.5 times the run without faults, also alone. |
 | A run without a report ended the search with an error | All results were lost. | That run is skipped, with a message. |
 | Tests that need a periodic beacon failed at the first run | They pass under `wildgate run`. | The first run is repeated with that beacon. |
+| The stall of the beacon was among the long faults | A search for the card game's `ignored_missing` ran 36 of 118 schedules on loaded cores, and missed it. | A short stall and the faults on single nodes run first. |
 | A search without a failure left 40% of its time unused | On two saturated cores it had run 33 of the card game's 114 schedules, and 59 of the C# example's 236. Both passed. | It continues to 80%. |
 
 The default of `--long-delay` stays 12 s. A longer one reaches more leases, but also the retry limits of correct apps, whose failure no message tells from a defect.

@@ -21,6 +21,11 @@ pub fn list_broad_faults(profile: &Profile, scenario: &Scenario) -> Vec<FaultFie
     let mut add_faults = |is_relevant: bool, actions: &[Value], selector: &Value| {
         faults.extend(actions.iter().filter(|_| is_relevant).map(|action| create_fault([action, selector])));
     };
+    // Only an app that reads the beacon or single nodes gets these, and no other fault resembles them.
+    let stall = json!({"type": "beacon_stall", "duration": "400ms", "duration_from": "beacon_request"});
+    add_faults(profile.reads_heights_or_rounds, &[stall], &json!({}));
+    let node_actions = [list_validator_actions(profile, scenario), list_operator_actions(profile, scenario)];
+    add_faults(true, &node_actions.concat(), &json!({}));
     add_faults(has_writes, &list_write_actions(), &each_kind);
     add_faults(
         has_writes,
@@ -55,8 +60,6 @@ pub fn list_broad_faults(profile: &Profile, scenario: &Scenario) -> Vec<FaultFie
     }
     add_faults(has_streams, &[json!({"type": "split_event"})], &json!({}));
     add_faults(can_lag(profile, scenario), &[json!({"type": "lag_reads", "delay": "400ms"})], &json!({}));
-    let node_actions = [list_validator_actions(profile, scenario), list_operator_actions(profile, scenario)];
-    add_faults(true, &node_actions.concat(), &json!({}));
     faults
 }
 
