@@ -115,3 +115,23 @@ derives its voting keys from one table of multiples. Together they are below the
 | Both | 0.77, 0.79, 0.80, 0.91, 1.02 |
 
 So only the last lever shows, with 0.07 s on average. It gives up forward secrecy, and was not kept.
+
+## A mesh that opens after the launch
+
+Without a mesh, a launch needs only the first leaders' connections. A prototype let each validator dial one peer of the mesh every 6 or 20 block intervals, and let a leader dial
+all others when its turn was forecast, as in large networks. `hostile` seeds 1 to 8, on a quiet machine's disk:
+
+| First record (s) | The mesh first | One dial per 6 intervals |
+|---|---|---|
+| 4 cores | 0.86 to 1.09, median 0.93 | 0.55 to 0.78, median 0.64 |
+| One core | 2.45 to 3.08, median 2.87 | 2.38 to 3.26, median 2.85 |
+
+On one core the first leader's handshakes were later than its deadline, and each failed turn made two more leaders dial: 10 to 15 turns in 20 s instead of 4 to 8.
+
+| p99 of the first 20 s (ms), three seeds | All dials at once, without waiting | One per 6 intervals | One per 20 |
+|---|---|---|---|
+| `mixed`, 4 cores, an interval of 20 ms | 123, 133, 137 | 141, 157, 212 | 133, 165, 182 |
+| `game`, the same | 127, 178, 278 | 129, 145, 180 | 145, 168, 179 |
+| CPU per block on one core (ms) | 52 to 66 | 58 to 69 | 55 to 74 |
+
+The mesh's 1.5 core-seconds only move under the load, and a change of leader gets up to 200 handshakes. The write latency matters more than 0.3 s of the launch, so the mesh still comes first.

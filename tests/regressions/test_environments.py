@@ -78,7 +78,7 @@ def test_stream_behind_nginx(stack, tmp_path, start_network, scenario):
 
 @pytest.mark.needs("strace")
 @pytest.mark.parametrize(
-    "call", ["dup", "epoll_create1", "eventfd2", "memfd_create", "prctl", "recvmsg", "sendmsg", "setsid", "socketpair"]
+    "call", ["dup", "epoll_create1", "eventfd2", "memfd_create", "prctl", "recvmsg", "sendmsg", "setpgid", "socketpair"]
 )
 def test_failed_launch_names_the_refused_call(call):
     sandbox = ["strace", "-f", "-o", os.devnull, "-e", f"trace={call}", "-e", f"inject={call}:error=EPERM"]

@@ -239,3 +239,14 @@ def test_interrupted_launch_keeps_directory_locked(create_network, subcommand, u
             send_signal([pid], signal.SIGCONT)
             launcher.wait(150)
             network.assert_launch("--validators", 16)
+
+
+def test_only_a_detached_network_leaves_the_session_of_its_launcher(network):
+    """Under autogroup scheduling, the followers of a network in its own session starve the app."""
+    script = (
+        "import json, os; path = os.path.join(os.environ['WILDGATE_DATA_DIR'], 'network.json');"
+        "pid = json.load(open(path))['validators'][0]['pid'];"
+        "print('same', os.getsid(pid) == os.getsid(0), os.getpgid(pid) == os.getpgid(os.getppid()))"
+    )
+    assert "same True False" in run_process(*RUN_COMMAND, sys.executable, "-c", script).stdout
+    assert os.getsid(network.get_pid("validators")) != os.getsid(0)

@@ -57,6 +57,8 @@ pub struct LaunchOptions {
     pub print_notice: Option<fn(String)>,
     /// The CPUs that the network may use; empty for those of this process.
     pub cores: Vec<usize>,
+    /// Whether the network must survive its terminal, after `LaunchedNetwork::detach_supervisor`.
+    pub is_detached: bool,
     /// The `wildgate` binary; `None` for the current executable.
     pub executable: Option<PathBuf>,
 }
@@ -95,6 +97,7 @@ impl LaunchOptions {
 pub struct LaunchRequest {
     pub data_dir: DataDir,
     pub is_temporary: bool,
+    pub is_detached: bool,
     /// The absolute path of `LaunchOptions::from_dir`.
     pub source: Option<PathBuf>,
     /// The content of the lease whose expiry the launcher has waited for.
@@ -191,6 +194,7 @@ impl LaunchedNetwork {
         let request = LaunchRequest {
             data_dir: data_dir.clone(),
             is_temporary: temporary_dir.is_some(),
+            is_detached: options.is_detached,
             source,
             expired_lease: get_expired_lease(),
             scenario,

@@ -15,6 +15,19 @@ use crate::signals::SIGNAL_GRACE_PERIOD;
 /// Covers the time in which `wildgate run` ends its command, which must not see `wildgate down` return.
 pub const LAUNCHER_CLOSE_TIMEOUT: Duration = SIGNAL_GRACE_PERIOD.saturating_mul(2);
 
+/// Afterwards a terminal's signals reach only the launcher.
+///
+/// A network that is not detached stays in its launcher's session. Linux's autogroup scheduling compares nice values
+/// only within a session, so the followers would otherwise outrank the app. See `journal/many-networks.md`.
+pub fn leave_launcher_group(request: &LaunchRequest) -> Result<()> {
+    if request.is_detached {
+        // Under some versions of gVisor the call returns 0, which `rustix` takes for a process id.
+        nix::unistd::setsid().map(drop).context("setsid failed")
+    } else {
+        rustix::process::setpgid(None, None).context("setpgid failed")
+    }
+}
+
 pub struct LauncherPipe {
     lines: Lines<BufReader<pipe::Receiver>>,
     pub expects_snapshot: bool,

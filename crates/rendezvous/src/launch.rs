@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use wildgate_control::access::read_token_variable;
 use wildgate_control::launcher::{LaunchRequest, LaunchResponse};
 use wildgate_control::launcher_pipe::{
-    LAUNCHER_CLOSE_TIMEOUT, LauncherPipe, send_launch_result, send_to_launcher,
+    LAUNCHER_CLOSE_TIMEOUT, LauncherPipe, leave_launcher_group, send_launch_result, send_to_launcher,
 };
 use wildgate_control::lock::{DirectoryLock, acquire_lock, set_expired_lease};
 use wildgate_control::placement::{Placement, select_bind_address};
@@ -63,8 +63,7 @@ pub async fn run_rendezvous() -> Result<()> {
         .is_temporary
         .then(|| TemporaryDataDir::open_directory(request.data_dir.get_path()))
         .transpose()?;
-    // Terminal signals then reach only the launcher, and a detached network survives its terminal.
-    nix::unistd::setsid().context("setsid failed")?;
+    leave_launcher_group(&request)?;
     let (mut rendezvous, stored_network) =
         prepare_rendezvous(request).await.inspect_err(|error| send_launch_result(Err(error)))?;
     let lock = rendezvous.lock;

@@ -15,7 +15,7 @@ use wildgate_control::hard_links::separate_hard_links;
 use wildgate_control::history::MachineHistory;
 use wildgate_control::launcher::{LaunchRequest, LaunchResponse, NetworkSnapshot};
 use wildgate_control::launcher_pipe::{
-    LAUNCHER_CLOSE_TIMEOUT, LauncherPipe, send_launch_result, send_to_launcher,
+    LAUNCHER_CLOSE_TIMEOUT, LauncherPipe, leave_launcher_group, send_launch_result, send_to_launcher,
 };
 use wildgate_control::lock::{acquire_lock, set_expired_lease};
 use wildgate_control::plan::{FaultPlan, PersistentFaultState, READY_TIMEOUT};
@@ -55,9 +55,7 @@ async fn serve_as_supervisor() -> Result<()> {
         .is_temporary
         .then(|| TemporaryDataDir::open_directory(request.data_dir.get_path()))
         .transpose()?;
-    // Terminal signals then reach only the launcher, and a detached network survives its terminal.
-    // Under some versions of gVisor the call returns 0, which `rustix` takes for a process id.
-    nix::unistd::setsid().context("setsid failed")?;
+    leave_launcher_group(&request)?;
     let (supervisor, listener, restore_summary) =
         prepare_supervisor(&request).await.inspect_err(|error| send_launch_result(Err(error)))?;
     let result = tokio::select! {
