@@ -342,3 +342,18 @@ def test_gateways_that_cannot_reach_each_other_take_turns(create_cluster):
         receipts = map_concurrently(lambda index, key=key: cluster.save_records(key=key, index=index), [0, 1])
         assert receipts[0] == receipts[1]
     assert cluster.get_status()["record_count"] == 2
+
+
+def test_next_holder_resolves_a_draw_that_the_failed_one_has_left_without_a_cutoff(start_network):
+    network = start_network('gateways = 2\nbeacon_period = "3s"')
+    wait_for_gateways(network)
+    operator_pids = [network.get_pid(role="operators", index=index) for index in range(3)]
+    send_signal(operator_pids, signal.SIGSTOP)
+    try:
+        position = network.save_draw("spin")
+        network.inject_fault("gateway_crash", gateways=[0])
+    finally:
+        send_signal(operator_pids, signal.SIGCONT)
+    network.save_records([build_bet("takeover")], "takeover", index=1)
+    # Any gateway would take it over after 20 rounds, which are 60 s.
+    assert wait_until(lambda: network.get_draw(position, index=1)["status"] == "ready", 30)
