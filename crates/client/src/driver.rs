@@ -17,7 +17,7 @@ use wildgate_transport::{EventReceiver, RoundTripSampler, Transport, TransportEv
 use wildgate_types::{Committee, HistoryReply, Message, Peer, Round};
 
 use crate::pending_receipt::send_receipts;
-use crate::shards::{CopyRequest, PeerRequest, ShardFetcher, ShardRequest};
+use crate::shards::{CopyRequest, PayloadRequest, ShardFetcher, ShardRequest};
 use crate::{ChainEvent, ClientStatus, ClockFile, LeaseState, ProducerPhase, ReceiptSender, WriteError};
 
 /// Called on the client's task before the receipts of a commit are issued, so it must not block.
@@ -145,8 +145,12 @@ impl ClientDriver {
             TransportEvent::Message(peer, Message::ShardRequest { request_id, heights }) => {
                 self.queue_copy_request(CopyRequest::Shards(ShardRequest { peer, request_id, heights }));
             }
-            TransportEvent::Message(peer, Message::PayloadRequest { request_id, height, batch_index }) => {
-                self.queue_copy_request(CopyRequest::Payload { peer, request_id, height, batch_index });
+            TransportEvent::Message(
+                peer,
+                Message::PayloadRequest { request_id, height, batch_index, excerpt },
+            ) => {
+                let request = PayloadRequest { peer, request_id, height, batch_index, excerpt };
+                self.queue_copy_request(CopyRequest::Payload(request));
             }
             TransportEvent::Message(sender, Message::HistoryResponse { request_id, reply }) => {
                 if let Some(handle_response) = self.history_handler.get() {
@@ -168,7 +172,10 @@ impl ClientDriver {
     fn queue_copy_request(&self, request: CopyRequest) {
         match self.shard_server.get() {
             Some(queue_request) => queue_request(request),
-            None => self.transport.send(request.get_peer(), &request.build_empty_response()),
+            None => {
+                let (peer, response) = request.build_empty_response();
+                self.transport.send(peer, &response);
+            }
         }
     }
 

@@ -6,6 +6,7 @@
 
 mod activity;
 mod admission;
+mod copy_server;
 mod divergence;
 mod history;
 mod http_threads;

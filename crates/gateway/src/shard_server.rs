@@ -1,5 +1,4 @@
-//! Serves validators from the local log, on one thread of low priority: their lost shards, and payloads for
-//! their readers.
+//! Serves validators from the local log: their lost shards on one thread of low priority, and their readers on another.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -7,91 +6,83 @@ use std::time::Instant;
 use anyhow::Context as _;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::mpsc;
-use wildgate_client::shards::{CopyRequest, HeightShards, PeerRequest, RequestQueue, ShardRequest};
+use wildgate_client::shards::{
+    CopyRequest, HeightShards, PayloadRequest, PeerRequest, RequestQueue, ShardRequest,
+};
 use wildgate_node::{ThreadPriority, lower_thread_priority};
 use wildgate_payload::SingleShardEncoder;
 use wildgate_types::{Message, Peer, StoredPayload};
 
+use crate::copy_server::CopyServer;
 use crate::repair_pacer::RepairPacer;
 use crate::state::Gateway;
 
 const MAX_UNSENT_RESPONSE_COUNT: usize = 2;
 
-#[derive(Default)]
-struct Queues {
-    repairs: RequestQueue<CopyRequest>,
-    reads: RequestQueue<CopyRequest>,
-    is_repair_next: bool,
-}
-
-#[derive(Default)]
-struct SharedRequests {
-    queues: Mutex<Queues>,
+struct SharedQueue<Request> {
+    requests: Mutex<RequestQueue<Request>>,
     arrival: Condvar,
 }
 
-impl SharedRequests {
-    fn push_request(&self, request: CopyRequest) {
-        let Queues { repairs, reads, .. } = &mut *self.queues.lock();
-        let queue = if matches!(request, CopyRequest::Shards(_)) { repairs } else { reads };
-        queue.push_request(request);
+impl<Request: PeerRequest> SharedQueue<Request> {
+    fn push_request(&self, request: Request) {
+        self.requests.lock().push_request(request);
         self.arrival.notify_one();
     }
 
-    /// Reads and repairs take turns, but no repair is served before `repair_time`.
-    fn wait_for_request(&self, repair_time: Instant) -> CopyRequest {
-        let mut queues = self.queues.lock();
+    fn wait_for_request(&self) -> Request {
+        let mut requests = self.requests.lock();
         loop {
-            let is_repair = !queues.repairs.is_empty()
-                && (queues.is_repair_next || queues.reads.is_empty())
-                && repair_time <= Instant::now();
-            queues.is_repair_next = !is_repair;
-            let queue = if is_repair { &mut queues.repairs } else { &mut queues.reads };
-            match queue.pop_request() {
+            match requests.pop_request() {
                 Some(request) => return request,
-                None if queues.repairs.is_empty() => self.arrival.wait(&mut queues),
-                None => _ = self.arrival.wait_until(&mut queues, repair_time),
+                None => self.arrival.wait(&mut requests),
             }
         }
     }
+}
+
+/// Starts a thread that passes the result of `serve_next` to `responses` for as long as that is open.
+fn start_server<Request: PeerRequest + Send + 'static>(
+    name: &str,
+    priority: ThreadPriority,
+    responses: mpsc::Sender<(Peer, Message)>,
+    mut serve_next: impl FnMut(&SharedQueue<Request>) -> (Peer, Message) + Send + 'static,
+) -> std::io::Result<Arc<SharedQueue<Request>>> {
+    let queue = Arc::new(SharedQueue { requests: Mutex::default(), arrival: Condvar::new() });
+    let thread_queue = queue.clone();
+    std::thread::Builder::new().name(name.to_owned()).spawn(move || {
+        lower_thread_priority(priority);
+        while responses.blocking_send(serve_next(&thread_queue)).is_ok() {}
+    })?;
+    Ok(queue)
 }
 
 pub(crate) async fn serve_shards(gateway: Arc<Gateway>) -> anyhow::Result<()> {
-    let requests = Arc::<SharedRequests>::default();
-    let (response_sender, mut responses) = mpsc::channel(MAX_UNSENT_RESPONSE_COUNT);
-    let (thread_gateway, thread_requests) = (gateway.clone(), requests.clone());
-    std::thread::Builder::new().name("gateway-shards".to_owned()).spawn(move || {
-        lower_thread_priority(ThreadPriority::Service);
-        let mut pacer = RepairPacer::new(Instant::now());
-        loop {
-            let request = thread_requests.wait_for_request(pacer.get_ready_time());
-            let start_time = Instant::now();
-            let response = build_response(&thread_gateway, &request);
-            if matches!(request, CopyRequest::Shards(_)) {
-                let queued_count = thread_requests.queues.lock().repairs.count_requests();
-                let record_count = thread_gateway.chain_index.get_record_count();
-                pacer.record_response(Instant::now(), start_time.elapsed(), record_count, queued_count);
-            }
-            if response_sender.blocking_send((request.get_peer(), response)).is_err() {
-                break;
-            }
-        }
+    let (sender, mut responses) = mpsc::channel(MAX_UNSENT_RESPONSE_COUNT);
+    let (log, mut copy_server) = (gateway.log.clone(), CopyServer::default());
+    let reads = start_server("gateway-copies", ThreadPriority::Read, sender.clone(), move |queue| {
+        let request: PayloadRequest = queue.wait_for_request();
+        (request.peer, copy_server.build_response(&log, &request))
     })?;
-    gateway.client.set_shard_server(move |request| requests.push_request(request));
+    let (thread_gateway, mut pacer) = (gateway.clone(), RepairPacer::new(Instant::now()));
+    let serve_repair = move |queue: &SharedQueue<ShardRequest>| {
+        std::thread::sleep(pacer.get_ready_time().saturating_duration_since(Instant::now()));
+        let (request, start_time) = (queue.wait_for_request(), Instant::now());
+        let response = request.build_response(encode_requested_shards(&thread_gateway, &request));
+        let queued_count = queue.requests.lock().count_requests();
+        let record_count = thread_gateway.chain_index.get_record_count();
+        pacer.record_response(Instant::now(), start_time.elapsed(), record_count, queued_count);
+        (request.peer, response)
+    };
+    let repairs = start_server("gateway-shards", ThreadPriority::Service, sender, serve_repair)?;
+    gateway.client.set_shard_server(move |request| match request {
+        CopyRequest::Shards(request) => repairs.push_request(request),
+        CopyRequest::Payload(request) => reads.push_request(request),
+    });
     loop {
         // Sending locks the connection, so a preempted thread of low priority would hold up the client.
-        let (peer, response) = responses.recv().await.context("the shard thread has stopped")?;
+        let (peer, response) = responses.recv().await.context("the serving threads have stopped")?;
         gateway.client.get_transport().send(peer, &response);
-    }
-}
-
-fn build_response(gateway: &Gateway, request: &CopyRequest) -> Message {
-    match *request {
-        CopyRequest::Shards(ref request) => request.build_response(encode_requested_shards(gateway, request)),
-        CopyRequest::Payload { request_id, height, batch_index, .. } => {
-            let payload = gateway.log.read_payload(height, batch_index as usize).unwrap_or_default();
-            Message::PayloadResponse { request_id, payload }
-        }
     }
 }
 

@@ -91,13 +91,10 @@ pub fn decode_batch(committee: &Committee, header: &BatchHeader, payload: &[u8])
     decode_with_tree(committee, header, payload).0
 }
 
-/// Like [`decode_batch`] for a `payload` from a gateway; `None` if it is not the one that `header` signs.
-pub fn decode_copy(committee: &Committee, header: &BatchHeader, payload: &[u8]) -> Option<DecodedBatch> {
-    if payload.len() != header.payload_size as usize {
-        return None;
-    }
-    build_shard_tree(committee, header, payload, |_, _| {})?;
-    Some(verify_records(header, payload))
+/// The records in a gateway's copy of a payload; `None` unless they are the ones that `header` signs. The gateway has
+/// checked the shards. Nothing binds the result's requests.
+pub fn decode_copy(header: &BatchHeader, payload: &[u8]) -> Option<DecodedBatch> {
+    Some(verify_records(header, payload)).filter(|batch| !batch.is_placeholder())
 }
 
 /// Like [`decode_batch`], and also returns what a local copy stores for the batch.
@@ -147,6 +144,17 @@ impl DecodedBatch {
                 && content.draw_indexes.len() == header.draw_count as usize
         });
         Self { record_count, content }
+    }
+
+    /// A batch without requests; `None` unless all `records` are canonical.
+    pub(crate) fn from_records<'a>(records: impl Iterator<Item = &'a [u8]> + Clone) -> Option<Self> {
+        let draw_indexes = find_draw_indexes(records.clone())?;
+        let mut content = Content { bytes: Vec::new(), offsets: vec![0], draw_indexes, requests: Vec::new() };
+        for record in records {
+            content.bytes.extend_from_slice(record);
+            content.offsets.push(content.bytes.len() as u32);
+        }
+        Some(Self { record_count: content.offsets.len() - 1, content: Some(content) })
     }
 
     /// Whether the batch does not match its header. It then has no requests, draws or proofs.
@@ -220,16 +228,24 @@ impl DecodedBatch {
         MerkleTree::new(self.list_records().map(hash_leaf).collect())
     }
 
-    /// Readers copy records into JSON responses, where one malformed record would break a whole page.
     fn has_canonical_records(&self) -> bool {
-        let mut draw_indexes = self.list_draw_indexes().peekable();
-        let mut text = Vec::new();
-        self.list_records().enumerate().all(|(index, record)| {
-            RecordFields::parse_json(record).is_ok_and(|fields| {
-                text.clear();
-                fields.write_text(&mut text);
-                text == record && fields.draw.is_some() == draw_indexes.next_if_eq(&index).is_some()
-            })
-        })
+        find_draw_indexes(self.list_records()).as_ref()
+            == self.content.as_ref().map(|content| &content.draw_indexes)
     }
+}
+
+/// `None` unless all `records` are canonical. Readers copy them into JSON responses, where one malformed record would
+/// break a whole page.
+fn find_draw_indexes<'a>(records: impl Iterator<Item = &'a [u8]>) -> Option<Vec<u32>> {
+    let (mut draw_indexes, mut text) = (Vec::new(), Vec::new());
+    for (index, record) in (0..).zip(records) {
+        let fields = RecordFields::parse_json(record).ok()?;
+        text.clear();
+        fields.write_text(&mut text);
+        if text != record {
+            return None;
+        }
+        draw_indexes.extend(fields.draw.map(|_| index));
+    }
+    Some(draw_indexes)
 }

@@ -6,6 +6,7 @@
 mod batch;
 mod body;
 mod erasure;
+mod excerpt;
 mod filter;
 mod json_text;
 mod layout;
@@ -18,6 +19,7 @@ pub use batch::{
 };
 pub use body::parse_request_body;
 pub use erasure::{RestoreError, SingleShardEncoder, encode_shards, rebuild_shard, restore_payload};
+pub use excerpt::{GroupTree, MAX_EXCERPT_RECORD_COUNT, decode_excerpt};
 pub use filter::{Label, LabelFilter, list_indexed_prefixes, read_labels};
 pub use json_text::JsonText;
 pub use layout::{MAX_BATCH_CONTENT_BYTES, Request, RequestSpan, hash_records};

@@ -9,6 +9,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use tokio::sync::Semaphore;
 use wildgate_api::Problem;
+use wildgate_payload::MAX_EXCERPT_RECORD_COUNT;
 use wildgate_types::{BatchHeader, Block, Height, Position};
 
 use crate::batch_cache::{BatchCache, BatchLocation, BatchSlot};
@@ -20,6 +21,8 @@ use crate::{ChainIndex, LogSource, ReadLimits};
 
 /// Each proof that is being built holds a batch and a thread.
 const MAX_CONCURRENT_PROOF_COUNT: usize = 2;
+/// A read of at most one in this many of a batch's records fetches only those.
+const MIN_EXCERPT_RATIO: usize = 2;
 
 /// The state of the read routes.
 #[derive(Clone)]
@@ -119,6 +122,26 @@ impl ReadState {
             return Err(ReadError::FetchRequired(slot.clone()));
         }
         Ok(self.cache.load_batch(slot).await?)
+    }
+
+    /// Like `load_batch`, but the result may have only the `record_count` records from `position` on.
+    pub async fn load_records(
+        &self,
+        slot: &Arc<BatchSlot>,
+        position: Position,
+        record_count: usize,
+    ) -> Result<Arc<LoadedBatch>, ReadError> {
+        let BatchLocation { height, batch_index, header, positions } = &slot.location;
+        let start = position.0.saturating_sub(positions.start.0) as usize;
+        let indexes = start..start.saturating_add(record_count).min(header.record_count as usize);
+        if self.access == BatchAccess::Remote
+            && record_count <= MAX_EXCERPT_RECORD_COUNT.min(header.record_count as usize / MIN_EXCERPT_RATIO)
+            && self.cache.needs_fetch(slot)
+            && let Some(records) = self.source.load_excerpt(*height, *batch_index, header, indexes).await
+        {
+            return Ok(Arc::new(LoadedBatch::new(*height, position.max(positions.start), Arc::new(records))));
+        }
+        self.load_batch(slot).await
     }
 
     /// A response that counts against the budget.

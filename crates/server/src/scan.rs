@@ -77,7 +77,12 @@ impl Scan {
                 self.position = self.position.max(end_position);
                 break;
             };
-            let batch = reader.load_batch(&slot).await?;
+            let batch = match self.format.kind {
+                EntryKind::Record => {
+                    reader.load_records(&slot, self.position, self.limit - output.entry_count).await?
+                }
+                EntryKind::Draw => reader.load_batch(&slot).await?,
+            };
             if self.append_matches(&reader, editor.as_deref(), &batch, &mut output, max_bytes) {
                 break;
             }

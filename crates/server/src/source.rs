@@ -1,6 +1,7 @@
 //! What the read routes require of the node that serves them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
@@ -21,6 +22,17 @@ pub trait LogSource: History + Send + Sync + 'static {
         batch_index: usize,
         header: &'a BatchHeader,
     ) -> BoxFuture<'a, Result<Arc<DecodedBatch>, Problem>>;
+
+    /// Only the records at `indexes` of that batch, if the node can get them for less than `load_batch` costs.
+    fn load_excerpt<'a>(
+        &'a self,
+        _height: Height,
+        _batch_index: usize,
+        _header: &'a BatchHeader,
+        _indexes: Range<usize>,
+    ) -> BoxFuture<'a, Option<DecodedBatch>> {
+        Box::pin(std::future::ready(None))
+    }
 
     /// Whether `load_batch` needs no other node for this batch.
     fn has_batch(&self, _height: Height, _batch_index: usize) -> bool {

@@ -1,6 +1,8 @@
-//! Gets a whole payload from a gateway's copy, for a reader of a validator.
+//! Gets a payload, or an excerpt of its records, from a gateway's copy, for a reader of a validator.
 //!
 //! That takes one request, whereas shards take one to a quarter of the validators.
+
+use std::ops::Range;
 
 use wildgate_types::{Blob, Height, Message, ProducerId};
 
@@ -10,38 +12,45 @@ use crate::producer_requests::ProducerRequests;
 /// The gateway that copies the payloads of all writers.
 const FIRST_GATEWAY: ProducerId = ProducerId(0);
 
-pub struct CopyFetcher(ProducerRequests<Blob>);
+pub struct CopyFetcher {
+    requests: ProducerRequests<Blob>,
+    gateway_count: u16,
+}
 
 impl CopyFetcher {
-    pub fn new(transport: impl RequestTransport) -> Self {
-        Self(ProducerRequests::new(transport))
+    pub fn new(transport: impl RequestTransport, gateway_count: u16) -> Self {
+        Self { requests: ProducerRequests::new(transport), gateway_count }
     }
 
     /// Never blocks. Drops a response that is not awaited.
     pub fn handle_response(&self, sender: ProducerId, request_id: u64, payload: Blob) {
-        self.0.handle_response(sender, request_id, payload);
+        self.requests.handle_response(sender, request_id, payload);
     }
 
-    /// Asks the batch's `writer` and then the first gateway, until `verify` accepts a payload.
+    /// Asks the batch's `writer` and then the first gateway, until `verify` accepts a response. An embedded client is
+    /// not asked: it could serve the records of a batch whose shards it has encoded wrongly.
     pub async fn fetch_copy<T, Verification: Future<Output = Option<T>>>(
         &self,
         writer: ProducerId,
-        height: Height,
-        batch_index: u32,
+        (height, batch_index): (Height, u32),
+        excerpt: Option<Range<u32>>,
         verify: impl Fn(Blob) -> Verification,
     ) -> Option<T> {
         let mut producers = vec![writer, FIRST_GATEWAY];
         producers.dedup();
-        for producer in producers.into_iter().filter(|&producer| self.0.is_candidate(producer)) {
-            let build_request = |request_id| Message::PayloadRequest { request_id, height, batch_index };
-            let verified = match self.0.send_request(producer, build_request).await {
+        producers.retain(|producer| producer.0 < self.gateway_count);
+        for producer in producers.into_iter().filter(|&producer| self.requests.is_candidate(producer)) {
+            let excerpt = excerpt.clone();
+            let build_request =
+                |request_id| Message::PayloadRequest { request_id, height, batch_index, excerpt };
+            let verified = match self.requests.send_request(producer, build_request).await {
                 Some(payload) if payload.is_empty() => continue,
                 Some(payload) => verify(payload).await,
                 None => None,
             };
             match verified {
                 Some(_) => return verified,
-                None => self.0.exclude_producer(producer),
+                None => self.requests.exclude_producer(producer),
             }
         }
         None
@@ -74,9 +83,9 @@ mod tests {
     }
 
     /// Fetches twice. Returns the producers that were asked; the first gateway always has the valid payload.
-    async fn list_asked_producers(writer_answer: Option<&[u8]>) -> Vec<ProducerId> {
+    async fn list_asked_producers(gateway_count: u16, writer_answer: Option<&[u8]>) -> Vec<ProducerId> {
         let (sender, mut requests) = mpsc::unbounded_channel();
-        let (fetcher, mut asked) = (CopyFetcher::new(MockTransport(sender)), Vec::new());
+        let (fetcher, mut asked) = (CopyFetcher::new(MockTransport(sender), gateway_count), Vec::new());
         let serve_requests = async {
             while let Some((Peer::Producer(producer), Message::PayloadRequest { request_id, .. })) =
                 requests.recv().await
@@ -90,7 +99,7 @@ mod tests {
         let fetch_twice = async {
             for _ in 0..2 {
                 let verify = async |payload: Blob| (&payload[..] == b"valid").then_some(());
-                fetcher.fetch_copy(WRITER, Height(1), 0, verify).await.unwrap();
+                fetcher.fetch_copy(WRITER, (Height(1), 0), None, verify).await.unwrap();
             }
         };
         tokio::select! {
@@ -101,10 +110,15 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn writer_is_asked_first_and_excluded_only_if_it_is_silent_or_wrong() {
-        assert_eq!(list_asked_producers(Some(b"valid")).await, [WRITER, WRITER]);
-        assert_eq!(list_asked_producers(Some(b"")).await, [WRITER, FIRST_GATEWAY, WRITER, FIRST_GATEWAY]);
+        assert_eq!(list_asked_producers(4, Some(b"valid")).await, [WRITER, WRITER]);
+        assert_eq!(list_asked_producers(4, Some(b"")).await, [WRITER, FIRST_GATEWAY, WRITER, FIRST_GATEWAY]);
         for answer in [Some(&b"forged"[..]), None] {
-            assert_eq!(list_asked_producers(answer).await, [WRITER, FIRST_GATEWAY, FIRST_GATEWAY]);
+            assert_eq!(list_asked_producers(4, answer).await, [WRITER, FIRST_GATEWAY, FIRST_GATEWAY]);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn embedded_client_is_not_asked_for_its_batch() {
+        assert_eq!(list_asked_producers(3, Some(b"valid")).await, [FIRST_GATEWAY, FIRST_GATEWAY]);
     }
 }

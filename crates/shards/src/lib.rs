@@ -30,7 +30,7 @@ use self::collector::ShardCollector;
 pub use self::copies::CopyFetcher;
 pub use self::own_shards::{OwnShardFetcher, OwnShards};
 use self::ranking::{Outcome, PeerRanking};
-pub use self::serving::{CopyRequest, PeerRequest, RequestQueue, ShardRequest};
+pub use self::serving::{CopyRequest, PayloadRequest, PeerRequest, RequestQueue, ShardRequest};
 
 /// A group's payloads total at most this much, unless it is a single block.
 const MAX_GROUP_PAYLOAD_BYTES: usize = 512 << 10;

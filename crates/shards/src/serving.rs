@@ -1,7 +1,7 @@
 //! Queues peers' shard requests fairly, and answers each within a size limit.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 
 use wildgate_types::limits::MAX_SHARD_REQUEST_HEIGHT_COUNT;
 use wildgate_types::{Blob, Height, Message, Peer, Shard};
@@ -40,20 +40,33 @@ impl ShardRequest {
     }
 }
 
+/// See `Message::PayloadRequest`.
+pub struct PayloadRequest {
+    pub peer: Peer,
+    pub request_id: u64,
+    pub height: Height,
+    pub batch_index: u32,
+    pub excerpt: Option<Range<u32>>,
+}
+
+impl PayloadRequest {
+    pub fn build_response(&self, payload: Blob) -> Message {
+        Message::PayloadResponse { request_id: self.request_id, payload }
+    }
+}
+
 /// What a validator asks of a producer that stores payloads.
 pub enum CopyRequest {
     Shards(ShardRequest),
-    Payload { peer: Peer, request_id: u64, height: Height, batch_index: u32 },
+    Payload(PayloadRequest),
 }
 
 impl CopyRequest {
-    /// Lets the validator ask its peers without waiting for a timeout.
-    pub fn build_empty_response(&self) -> Message {
-        match *self {
-            Self::Shards(ref request) => request.build_response(Vec::new()),
-            Self::Payload { request_id, .. } => {
-                Message::PayloadResponse { request_id, payload: Blob::default() }
-            }
+    /// With its recipient. It lets the validator ask its peers without waiting for a timeout.
+    pub fn build_empty_response(&self) -> (Peer, Message) {
+        match self {
+            Self::Shards(request) => (request.peer, request.build_response(Vec::new())),
+            Self::Payload(request) => (request.peer, request.build_response(Blob::default())),
         }
     }
 }
@@ -62,7 +75,7 @@ pub trait PeerRequest {
     fn get_peer(&self) -> Peer;
 
     /// Drops the part that no response would cover.
-    fn truncate_request(&mut self);
+    fn truncate_request(&mut self) {}
 }
 
 impl PeerRequest for ShardRequest {
@@ -76,17 +89,9 @@ impl PeerRequest for ShardRequest {
     }
 }
 
-impl PeerRequest for CopyRequest {
+impl PeerRequest for PayloadRequest {
     fn get_peer(&self) -> Peer {
-        match self {
-            Self::Shards(ShardRequest { peer, .. }) | Self::Payload { peer, .. } => *peer,
-        }
-    }
-
-    fn truncate_request(&mut self) {
-        if let Self::Shards(request) = self {
-            request.truncate_request();
-        }
+        self.peer
     }
 }
 

@@ -80,6 +80,8 @@ pub enum Message {
         request_id: u64,
         height: Height,
         batch_index: u32,
+        /// Asks for the records at these indexes with their Merkle paths, instead of the payload.
+        excerpt: Option<std::ops::Range<u32>>,
     },
     /// `payload` is empty if the producer does not have it.
     PayloadResponse {

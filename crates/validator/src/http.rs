@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;
+use std::ops::Range;
 use std::sync::Arc;
 
 use axum::extract::{Query, Request, State};
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use wildgate_api::Problem;
 use wildgate_node::{AppRecorder, HttpAccess};
-use wildgate_payload::{DecodedBatch, decode_batch, decode_copy};
+use wildgate_payload::{DecodedBatch, decode_batch, decode_copy, decode_excerpt};
 use wildgate_server::{
     LogSource, ReadLimits, ResponseEditor, build_read_router, serve_http, trace_app_reads,
 };
@@ -102,10 +103,13 @@ impl ShardSource {
         header: &BatchHeader,
     ) -> Option<DecodedBatch> {
         let verify = |payload: Blob| {
-            let (committee, header) = (self.validator.committee.clone(), header.clone());
-            run_computation(payload.len(), move || decode_copy(&committee, &header, &payload))
+            let header = header.clone();
+            run_computation(payload.len(), move || decode_copy(&header, &payload))
         };
-        self.validator.copy_fetcher.fetch_copy(header.producer, height, batch_index as u32, verify).await
+        self.validator
+            .copy_fetcher
+            .fetch_copy(header.producer, (height, batch_index as u32), None, verify)
+            .await
     }
 
     async fn fetch_shards(
@@ -148,6 +152,19 @@ impl LogSource for ShardSource {
                 None => self.fetch_shards(key, header.clone()).await?,
             }))
         })
+    }
+
+    fn load_excerpt<'a>(
+        &'a self,
+        height: Height,
+        batch_index: usize,
+        header: &'a BatchHeader,
+        indexes: Range<usize>,
+    ) -> BoxFuture<'a, Option<DecodedBatch>> {
+        let excerpt = Some(indexes.start as u32..indexes.end as u32);
+        let verify = move |bytes: Blob| std::future::ready(decode_excerpt(header, indexes.clone(), &bytes));
+        let copy_fetcher = &self.validator.copy_fetcher;
+        Box::pin(copy_fetcher.fetch_copy(header.producer, (height, batch_index as u32), excerpt, verify))
     }
 
     fn list_counters(&self) -> BTreeMap<String, u64> {

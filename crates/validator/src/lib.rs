@@ -144,7 +144,7 @@ async fn serve_as_validator(context: NodeContext) -> anyhow::Result<()> {
             Some(LocalShards { owner: index, log: log.get_reader() }),
         ),
         own_shard_fetcher: OwnShardFetcher::new(committee.clone(), index, transport.clone()),
-        copy_fetcher: CopyFetcher::new(transport.clone()),
+        copy_fetcher: CopyFetcher::new(transport.clone(), config.gateway_count),
         log: Mutex::new(log),
         transport,
         history_fetcher: history_fetcher.clone(),

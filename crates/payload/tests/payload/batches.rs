@@ -105,7 +105,7 @@ fn a_header_that_misstates_its_payload_reads_as_placeholders() {
             &decode_batch(&committee, &header, &sealed.payload),
             header.record_count as usize,
         );
-        assert!(decode_copy(&committee, &header, &sealed.payload).unwrap().is_placeholder());
+        assert!(decode_copy(&header, &sealed.payload).is_none());
     }
 }
 
@@ -120,8 +120,10 @@ fn a_record_that_is_not_canonical_reads_as_a_placeholder() {
         let header = BatchHeader { record_count: 1, records_root, ..seal_requests(&committee, &[]).0 };
         let batch = decode_batch(&committee, &replace_payload(&committee, &header, &payload), &payload);
         assert_eq!(batch.is_placeholder(), is_placeholder);
-        let copy = decode_copy(&committee, &replace_payload(&committee, &header, &payload), &payload);
-        assert_eq!(copy.unwrap().is_placeholder(), is_placeholder);
+        let copy = decode_copy(&header, &payload);
+        assert_eq!(copy.is_none(), is_placeholder);
+        let excerpt = encode_value(&vec![(text.as_bytes(), Vec::<Digest>::new())]);
+        assert_eq!(decode_excerpt(&header, 0..1, &excerpt).is_none(), is_placeholder);
     }
 }
 
@@ -150,16 +152,51 @@ proptest! {
 }
 
 #[test]
-fn a_copy_decodes_only_with_every_byte_of_the_signed_payload() {
-    let committee = create_committee(7, 2);
-    let (header, sealed) = seal_requests(&committee, &create_requests());
-    assert!(!decode_copy(&committee, &header, &sealed.payload).unwrap().is_placeholder());
-    for index in 0..sealed.payload.len() {
-        let mut altered = sealed.payload.to_vec();
+fn an_altered_copy_gives_the_signed_records_or_none() {
+    let (header, sealed) = seal_requests(&create_committee(7, 2), &create_requests());
+    let expected = decode_copy(&header, &sealed.payload).unwrap();
+    let content = zstd::bulk::decompress(&sealed.payload[1..], 1 << 20).unwrap();
+    for index in 0..content.len() {
+        let mut altered = content.clone();
         altered[index] ^= 1;
-        assert!(decode_copy(&committee, &header, &altered).is_none(), "index {index}");
+        if let Some(batch) = decode_copy(&header, &compress_content(&altered)) {
+            assert!(batch.list_records().eq(expected.list_records()), "index {index}");
+            assert!(batch.list_draw_indexes().eq(expected.list_draw_indexes()), "index {index}");
+        }
     }
-    assert!(decode_copy(&committee, &header, &[&sealed.payload[..], &[0]].concat()).is_none());
+}
+
+#[test]
+fn an_excerpt_decodes_only_unaltered_and_at_its_own_indexes() {
+    let committee = create_committee(4, 1);
+    for record_count in [1, 31, 32, 33, 64, 97, 200] {
+        let parse_record = |index| {
+            let draw =
+                if index % 3 == 0 { r#","draw":{"id":"a","round":9,"type":"shuffle","size":6}"# } else { "" };
+            Record::parse_json(format!(r#"{{"kind":"a","data":{index}{draw}}}"#).as_bytes()).unwrap()
+        };
+        let request =
+            Request { idempotency_key: None, records: (0..record_count).map(parse_record).collect() };
+        let (header, sealed) = seal_requests(&committee, &[request]);
+        let batch = decode_batch(&committee, &header, &sealed.payload);
+        let tree = GroupTree::new(&batch);
+        for start in 0..record_count {
+            let indexes = start..record_count.min(start + 1 + start % MAX_EXCERPT_RECORD_COUNT);
+            let bytes = tree.encode_excerpt(&batch, indexes.clone());
+            let excerpt = decode_excerpt(&header, indexes.clone(), &bytes).unwrap();
+            assert!(excerpt.list_records().eq(batch.list_range(indexes.clone())));
+            let draw_indexes = excerpt.list_draw_indexes().map(|index| start + index);
+            assert!(draw_indexes.eq(indexes.clone().filter(|index| index % 3 == 0)));
+            assert!(decode_excerpt(&header, start + 1..indexes.end + 1, &bytes).is_none());
+            assert!(decode_excerpt(&header, start..indexes.end + 1, &bytes).is_none());
+        }
+        let bytes = tree.encode_excerpt(&batch, 0..1);
+        for index in 0..bytes.len() {
+            let mut altered = bytes.to_vec();
+            altered[index] ^= 1;
+            assert!(decode_excerpt(&header, 0..1, &altered).is_none(), "index {index}");
+        }
+    }
 }
 
 #[test]

@@ -64,7 +64,7 @@ pub(super) async fn get_draw(
 
 async fn load_draw(reader: &ReadState, position: Position) -> Result<(Draw, Height), Problem> {
     let read = move |reader: ReadState| async move {
-        let batch = reader.load_batch_at(position).await?;
+        let batch = reader.load_records(&reader.locate_batch_at(position).await?, position, 1).await?;
         let draw = resolve_draw(&reader, &batch, batch.find_index(position)).ok_or_else(|| {
             Problem::new(StatusCode::NOT_FOUND, format!("the record at position {position} has no draw"))
         })?;
