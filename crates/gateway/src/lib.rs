@@ -1,7 +1,7 @@
 //! The gateway process: an app's own verifying client, reachable over HTTP.
 //!
 //! The client runs on the caller's runtime, where nothing else can delay a commit proof. The acceptor and the
-//! background tasks share a second runtime, each HTTP thread has its own, and reads of the log have a further one.
+//! background tasks share a second runtime, each HTTP thread has its own, and reads of the log have two further ones.
 //! The path of a receipt waits for no disk write.
 
 mod activity;
@@ -72,7 +72,7 @@ use crate::lease::WriteRouter;
 use crate::local_log::LocalLog;
 use crate::log_trace::CommitTracer;
 use crate::payloads::{PayloadStore, add_empty_payloads};
-use crate::read_runtime::start_read_runtime;
+use crate::read_runtime::start_read_runtimes;
 use crate::request_faults::{RequestFaults, add_read_faults};
 use crate::skipped_rounds::SkippedRounds;
 use crate::state::Gateway;
@@ -103,7 +103,7 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
     start_blocking_thread(&Handle::current());
     let http_runtimes = start_http_threads(core_count)?;
     http_runtimes.iter().for_each(|runtime| drop(runtime.spawn(wildgate_server::detect_suspensions())));
-    let read_limits = start_read_runtime(core_count)?;
+    let read_limits = start_read_runtimes(core_count)?;
     let data_dir = config.data_dir.clone();
     let (retention, log_maintenance) =
         (faults.borrow().retention, Maintenance::new(&config, committee.clone(), faults.clone()));
@@ -115,7 +115,7 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
         restored,
         report,
         core_count,
-        &read_limits.runtime,
+        &read_limits.backlog_runtime,
         request_faults,
         WriteTracer::new(trace_config),
     )?;
@@ -123,12 +123,18 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
     let fetcher =
         HistoryFetcher::new(committee, gateway.producer.into(), gateway.client.get_transport().clone());
     let log_maintenance =
-        read_limits.runtime.spawn(log_maintenance.maintain_log(gateway.log.clone(), fetcher.clone()));
+        read_limits.backlog_runtime.spawn(log_maintenance.maintain_log(gateway.log.clone(), fetcher.clone()));
     gateway.client.set_history_handler(move |sender, id, reply| fetcher.handle_response(sender, id, reply));
-    read_limits.runtime.spawn(maintenance::fetch_missing_payloads(gateway.clone()));
-    read_limits.runtime.spawn(stored_draws::request_stored_rounds(gateway.clone()));
-    read_limits.runtime.spawn(gateway.labels.clone().follow_log(gateway.log.clone()));
-    tokio::spawn(log_trace::send_heartbeats(gateway.clone(), crash_height, read_limits.runtime.clone()));
+    read_limits.tail_runtime.spawn(maintenance::fetch_missing_payloads(gateway.clone(), true));
+    read_limits.backlog_runtime.spawn(maintenance::fetch_missing_payloads(gateway.clone(), false));
+    read_limits.backlog_runtime.spawn(stored_draws::request_stored_rounds(gateway.clone()));
+    read_limits.tail_runtime.spawn(stored_draws::supply_batch_rounds(gateway.clone()));
+    read_limits.backlog_runtime.spawn(gateway.labels.clone().follow_log(gateway.log.clone()));
+    tokio::spawn(log_trace::send_heartbeats(
+        gateway.clone(),
+        crash_height,
+        read_limits.backlog_runtime.clone(),
+    ));
     let router = build_router(gateway.clone(), read_limits, &access)
         .merge(test_controls::build_router(gateway.clone(), access.control_token.clone()))
         .merge(lease::build_router(gateway.writes.clone(), access.control_token.as_deref()));

@@ -11,7 +11,7 @@ use wildgate_client::{ProducerPhase, WriteError};
 use wildgate_node::ConfirmedBlock;
 use wildgate_node::node_process::StorageDamage;
 use wildgate_server::{Readiness, Store};
-use wildgate_types::{CommitProof, Height, History};
+use wildgate_types::{Block, CommitProof, Height, History};
 
 use crate::state::Gateway;
 
@@ -24,6 +24,7 @@ const MAX_UNWRITTEN_PAYLOAD_BYTES: usize = 256 << 20;
 /// The gateway exits if this many blocks wait for a failed disk: more than a day of an idle network.
 const MAX_UNWRITTEN_BLOCK_COUNT: usize = 1 << 17;
 const FETCH_INTERVAL: Duration = Duration::from_millis(500);
+const TAIL_HEIGHT_COUNT: u64 = 128;
 /// The gateways after these fetch payloads only for their readers. Each copy costs a request
 /// to a quarter of the validators and a full verification, so 60 of them would take the cores from ordering.
 pub(crate) const FULL_COPY_COUNT: u16 = 2;
@@ -68,16 +69,20 @@ pub(crate) async fn write_log_on_sigterm(gateway: Arc<Gateway>) -> anyhow::Resul
     Ok(gateway.log.get_reader().map_or(Ok(()), |reader| reader.fsync_sealed_data())?)
 }
 
-/// Fetches the batches of other writers, and any that the log has lost.
-pub(crate) async fn fetch_missing_payloads(gateway: Arc<Gateway>) {
+/// Fetches the batches of other writers, and any that the log has lost: in the last `TAIL_HEIGHT_COUNT` heights if
+/// `is_tail`, and otherwise below them.
+pub(crate) async fn fetch_missing_payloads(gateway: Arc<Gateway>, is_tail: bool) {
     loop {
         sleep(FETCH_INTERVAL).await;
         let is_needed = gateway.producer.0 < FULL_COPY_COUNT || gateway.payloads.has_recent_reader();
         // Until the gateway is ready, the indexer fetches what it needs first.
         let is_ready = *gateway.chain_index.read_readiness() == Readiness::Ready;
+        let tail_start = gateway.chain_index.get_committed_height().0.saturating_sub(TAIL_HEIGHT_COUNT) + 1;
+        let (first_height, end_height) = if is_tail { (tail_start, u64::MAX) } else { (1, tail_start) };
+        let is_in_range = |block: &Block| block.get_height().0 < end_height;
         if is_needed
             && is_ready
-            && let Err(error) = gateway.payloads.fetch_missing(Height(1), |_| true).await
+            && let Err(error) = gateway.payloads.fetch_missing(Height(first_height), is_in_range).await
         {
             tracing::warn!("the local log is incomplete: {error:#}");
         }

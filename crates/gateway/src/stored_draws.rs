@@ -21,7 +21,6 @@ const FETCH_COUNT_SCALE: usize = 1_000;
 
 /// Scans the log, newest block first, at the start and whenever the client asks for it.
 pub(crate) async fn request_stored_rounds(gateway: Arc<Gateway>) {
-    tokio::spawn(supply_batch_rounds(gateway.clone()));
     if gateway.producer.0 >= FULL_COPY_COUNT {
         tokio::spawn(fetch_new_draws(gateway.clone()));
     }
@@ -68,7 +67,7 @@ async fn fetch_new_draws(gateway: Arc<Gateway>) {
 }
 
 /// Loads the payloads on which the cutoffs of another process's draws depend.
-async fn supply_batch_rounds(gateway: Arc<Gateway>) {
+pub(crate) async fn supply_batch_rounds(gateway: Arc<Gateway>) {
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let status = gateway.client.get_status();

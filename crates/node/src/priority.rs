@@ -7,7 +7,7 @@ use rustix::process::{getpid, getpriority_process, setpriority_process};
 
 #[derive(Clone, Copy, Debug)]
 pub enum ThreadPriority {
-    /// A gateway's reads, and a beacon operator: below the writes, and above the followers, which outnumber them.
+    /// A gateway's reads of old records, and a beacon operator: below the writes, and above the followers, which outnumber them.
     Read,
     /// A validator while it does not lead. A gateway and a leader are on the path of every request, and at equal
     /// priority would queue for a core behind 100 followers per network. See `journal/producer-deadline.md`.

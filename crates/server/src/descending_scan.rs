@@ -23,11 +23,12 @@ const MAX_MISS_COUNT: usize = 16;
 const MAX_CONCURRENT_LOAD_COUNT: usize = 6;
 
 /// Starts at `scan.position`, or at the last record if that is lower. The page is empty only at the start of the log.
-pub(crate) async fn read_descending_page(reader: ReadState, scan: Scan) -> Result<Response, Problem> {
+pub(crate) async fn read_descending_page(mut reader: ReadState, scan: Scan) -> Result<Response, Problem> {
     reader.check_readable()?;
     let end_position = reader.get_end_position().min(Position(scan.position.0.saturating_add(1)));
     let mut cursor = DescendingScan { scan, end_position };
     loop {
+        reader.region = reader.find_region(cursor.end_position);
         let size = ReadSize::from_entry_count(cursor.end_position.0.min(cursor.scan.limit as u64));
         let (position, page) =
             reader.schedule_batch_read(size, |reader| cursor.clone().read_step(reader)).await?;

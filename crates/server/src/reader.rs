@@ -15,7 +15,7 @@ use wildgate_types::{BatchHeader, Block, Height, Position};
 use crate::batch_cache::{BatchCache, BatchLocation, BatchSlot};
 use crate::budget::ResponseBudget;
 use crate::loaded_batch::{EntryKind, LoadedBatch};
-use crate::scheduler::{BatchAccess, ReadScheduler, ReadSize};
+use crate::scheduler::{BatchAccess, LogRegion, ReadScheduler, ReadSize};
 use crate::shared_scan::SharedScans;
 use crate::{ChainIndex, LogSource, ReadLimits};
 
@@ -23,6 +23,8 @@ use crate::{ChainIndex, LogSource, ReadLimits};
 const MAX_CONCURRENT_PROOF_COUNT: usize = 2;
 /// A read of at most one in this many of a batch's records fetches only those.
 const MIN_EXCERPT_RATIO: usize = 2;
+/// The length of `LogRegion::Tail`.
+const TAIL_RECORD_COUNT: u64 = 1 << 17;
 
 /// The state of the read routes.
 #[derive(Clone)]
@@ -36,6 +38,7 @@ pub(crate) struct ReadState {
     /// By `BatchAccess`.
     proof_permits: [Arc<Semaphore>; 2],
     access: BatchAccess,
+    pub region: LogRegion,
 }
 
 pub(crate) enum ReadError {
@@ -57,10 +60,11 @@ impl ReadState {
             cache: Arc::new(BatchCache::new(source.clone(), limits.max_cached_bytes)),
             source,
             shared_scans: Arc::default(),
-            scheduler: Arc::new(ReadScheduler::new(limits.runtime, limits.concurrency)),
+            scheduler: Arc::new(ReadScheduler::new(&limits)),
             budget: Arc::new(ResponseBudget::new(limits.max_response_bytes)),
             proof_permits: std::array::from_fn(|_| Arc::new(Semaphore::new(MAX_CONCURRENT_PROOF_COUNT))),
             access: BatchAccess::Local,
+            region: LogRegion::Backlog,
         }
     }
 
@@ -69,13 +73,25 @@ impl ReadState {
         self.index.read_readiness().check_readable()
     }
 
+    pub fn find_region(&self, position: Position) -> LogRegion {
+        let is_tail = self.get_end_position().0.saturating_sub(position.0) <= TAIL_RECORD_COUNT;
+        if is_tail { LogRegion::Tail } else { LogRegion::Backlog }
+    }
+
+    /// A request that has reached the tail stays there, so that it catches up after a burst of commits.
+    pub fn update_region(&mut self, position: Position) {
+        if self.region == LogRegion::Backlog {
+            self.region = self.find_region(position);
+        }
+    }
+
     /// Runs `read` when the scheduler allows it.
     pub async fn schedule_read<T: Send + 'static, Read: Future<Output = T> + Send + 'static>(
         &self,
         size: ReadSize,
         read: impl FnOnce(Self) -> Read,
     ) -> T {
-        self.scheduler.run_read(self.access, size, read(self.clone())).await
+        self.scheduler.run_read(self.region, self.access, size, read(self.clone())).await
     }
 
     /// Runs `read` with local access, and again with remote access if it needs that. In between it holds no permit
@@ -109,7 +125,8 @@ impl ReadState {
         size: ReadSize,
         read: impl Fn(Self) -> Read,
     ) -> Result<T, Problem> {
-        self.read_batches(|reader| self.scheduler.run_read(reader.access, size, read(reader))).await
+        self.read_batches(|reader| self.scheduler.run_read(reader.region, reader.access, size, read(reader)))
+            .await
     }
 
     pub fn get_proof_permits(&self) -> Arc<Semaphore> {

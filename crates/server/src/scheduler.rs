@@ -12,14 +12,31 @@ const MAX_SMALL_ENTRY_COUNT: u64 = 256;
 
 /// What a node spends on its readers, however many there are.
 pub struct ReadLimits {
-    /// Runs every read of the log.
-    pub runtime: Handle,
-    /// The unfiltered reads of each size and `BatchAccess` that run at once. Each holds one page and one batch.
+    /// Runs the reads near the end of the log, which must keep up with the writes on a busy core.
+    pub tail_runtime: Handle,
+    /// Runs all other reads.
+    pub backlog_runtime: Handle,
+    /// The unfiltered reads of each `LogRegion`, size and `BatchAccess` that run at once. Each holds one page and one batch.
     pub concurrency: usize,
     /// The total of the responses that clients have not read yet.
     pub max_response_bytes: usize,
     /// The total of the decompressed batches that are kept. Those in use and the latest one may exceed it.
     pub max_cached_bytes: usize,
+}
+
+impl ReadLimits {
+    /// For a node that reads on its current runtime, and caches only the latest batch.
+    pub fn on_current_runtime(concurrency: usize, max_response_bytes: usize) -> Self {
+        let (tail_runtime, backlog_runtime) = (Handle::current(), Handle::current());
+        Self { tail_runtime, backlog_runtime, concurrency, max_response_bytes, max_cached_bytes: 0 }
+    }
+}
+
+/// Each region has its own threads and queues, so that no read of old batches delays a reader that follows the log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LogRegion {
+    Tail,
+    Backlog,
 }
 
 /// Each size has its own first-in, first-out queue, so that scans do not delay lookups and followers.
@@ -43,34 +60,39 @@ pub(crate) enum BatchAccess {
 }
 
 pub(crate) struct ReadScheduler {
-    runtime: Handle,
-    /// By `BatchAccess` and `ReadSize`.
-    permits: [[Arc<Semaphore>; 2]; 2],
+    /// By `LogRegion`.
+    runtimes: [Handle; 2],
+    /// By `LogRegion`, `BatchAccess` and `ReadSize`.
+    permits: [[[Arc<Semaphore>; 2]; 2]; 2],
 }
 
 impl ReadScheduler {
-    pub fn new(runtime: Handle, concurrency: usize) -> Self {
-        Self { runtime, permits: from_fn(|_| from_fn(|_| Arc::new(Semaphore::new(concurrency)))) }
+    pub fn new(limits: &ReadLimits) -> Self {
+        Self {
+            runtimes: [limits.tail_runtime.clone(), limits.backlog_runtime.clone()],
+            permits: from_fn(|_| from_fn(|_| from_fn(|_| Arc::new(Semaphore::new(limits.concurrency))))),
+        }
     }
 
-    pub fn get_runtime(&self) -> &Handle {
-        &self.runtime
+    pub fn get_runtime(&self, region: LogRegion) -> &Handle {
+        &self.runtimes[region as usize]
     }
 
     /// Dropping the result cancels `read`.
     pub fn run_read<T: Send + 'static>(
         &self,
+        region: LogRegion,
         access: BatchAccess,
         size: ReadSize,
         read: impl Future<Output = T> + Send + 'static,
     ) -> impl Future<Output = T> {
-        let permits = self.permits[access as usize][size as usize].clone();
+        let permits = self.permits[region as usize][access as usize][size as usize].clone();
         let (task, result) = async move {
             let _permit = permits.acquire().await;
             read.await
         }
         .remote_handle();
-        self.runtime.spawn(task);
+        self.get_runtime(region).spawn(task);
         result
     }
 }
@@ -85,17 +107,24 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn bulk_reads_delay_only_bulk_reads_and_only_until_they_are_dropped() {
-        let scheduler = ReadScheduler::new(Handle::current(), 2);
-        let is_served = async |size| {
-            timeout(Duration::from_secs(1), scheduler.run_read(BatchAccess::Local, size, async {}))
+        let scheduler = ReadScheduler::new(&ReadLimits::on_current_runtime(2, 0));
+        let is_served = async |region, size| {
+            timeout(Duration::from_secs(1), scheduler.run_read(region, BatchAccess::Local, size, async {}))
                 .await
                 .is_ok()
         };
-        let running = [(); 2]
-            .map(|()| scheduler.run_read(BatchAccess::Local, ReadSize::Bulk, std::future::pending::<()>()));
-        assert!(!is_served(ReadSize::Bulk).await);
-        assert!(is_served(ReadSize::Small).await);
+        let running = [(); 2].map(|()| {
+            scheduler.run_read(
+                LogRegion::Backlog,
+                BatchAccess::Local,
+                ReadSize::Bulk,
+                std::future::pending::<()>(),
+            )
+        });
+        assert!(!is_served(LogRegion::Backlog, ReadSize::Bulk).await);
+        assert!(is_served(LogRegion::Backlog, ReadSize::Small).await);
+        assert!(is_served(LogRegion::Tail, ReadSize::Bulk).await);
         drop(running);
-        assert!(is_served(ReadSize::Bulk).await);
+        assert!(is_served(LogRegion::Backlog, ReadSize::Bulk).await);
     }
 }

@@ -15,7 +15,7 @@ use crate::LatencyHistogram;
 pub trait LogSource: History + Send + Sync + 'static {
     /// The records of the batch with `header`, which is at `batch_index` in the block at `height`.
     ///
-    /// It is called on the runtime of the `ReadLimits`, behind a cache.
+    /// It is called on a runtime of the `ReadLimits`, behind a cache.
     fn load_batch<'a>(
         &'a self,
         height: Height,

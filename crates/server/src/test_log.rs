@@ -42,9 +42,7 @@ impl TestLog {
             index_page_batch_count,
             damaged_height,
         });
-        let runtime = tokio::runtime::Handle::current();
-        let limits =
-            ReadLimits { runtime, concurrency: 1, max_response_bytes: 32 << 20, max_cached_bytes: 0 };
+        let limits = ReadLimits::on_current_runtime(1, 32 << 20);
         (log.clone(), ReadState::new(index, log, limits))
     }
 

@@ -12,7 +12,6 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
-use tokio::runtime::Handle;
 use wildgate_api::Problem;
 use wildgate_node::{AppRecorder, HttpAccess};
 use wildgate_payload::{DecodedBatch, decode_batch, decode_copy, decode_excerpt};
@@ -52,12 +51,7 @@ pub(crate) async fn serve_routes(
     recorder: AppRecorder,
 ) -> std::io::Result<()> {
     let source = ShardSource { validator: validator.clone() };
-    let limits = ReadLimits {
-        runtime: Handle::current(),
-        concurrency: MAX_CONCURRENT_READ_COUNT,
-        max_response_bytes: MAX_RESPONSE_BYTES,
-        max_cached_bytes: 0,
-    };
+    let limits = ReadLimits::on_current_runtime(MAX_CONCURRENT_READ_COUNT, MAX_RESPONSE_BYTES);
     let read_router = build_read_router(validator.chain_index.clone(), Arc::new(source), limits)
         .layer(map_request_with_state(validator.clone(), verify_chain));
     let read_router = trace_app_reads(read_router, recorder);

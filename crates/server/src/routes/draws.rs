@@ -3,8 +3,11 @@
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::Response;
+use tokio::time::timeout;
 use wildgate_api::schema::{FilterParameters, OrderParameters, PageParameters, ProblemResponse};
 use wildgate_api::{Draw, DrawPage, DrawStatus, Problem};
+use wildgate_beacon::BeaconLedger;
+use wildgate_payload::RecordFields;
 use wildgate_types::{Height, Position};
 
 use crate::loaded_batch::{EntryKind, LoadedBatch};
@@ -15,19 +18,24 @@ use crate::scan_cursor::read_ordered_page;
 use crate::scheduler::ReadSize;
 
 const MAX_PAGE_DRAW_COUNT: usize = 5_000;
+/// A request that waits for a draw keeps its record up to this size. All draws of a round become ready together, and
+/// their batches do not fit in the cache.
+const MAX_HELD_RECORD_BYTES: usize = 2 << 10;
 const PAGE_FORMAT: ScanFormat =
     ScanFormat { kind: EntryKind::Draw, page_name: Some("draws"), write_entry: write_page_entry };
 
 /// The draw of the record at `index`, if it has one.
 pub(super) fn resolve_draw(reader: &ReadState, batch: &LoadedBatch, index: usize) -> Option<Draw> {
-    let (record, request) = (batch.records.get_record(index)?, batch.records.parse_draw(index)?);
-    let state = reader
-        .index
-        .read_ledger(|ledger| ledger.get_draw_state(request.round, batch.get_position(index), batch.height));
+    resolve_record(reader, batch.get_position(index), batch.height, batch.records.get_record(index)?)
+}
+
+fn resolve_record(reader: &ReadState, position: Position, height: Height, record: &[u8]) -> Option<Draw> {
+    let request = RecordFields::parse_json(record).ok()?.draw?;
+    let state = reader.index.read_ledger(|ledger| ledger.get_draw_state(request.round, position, height));
     if state.beacon_height.is_none() {
         reader.source.request_round(request.round);
     }
-    let mut draw = Draw::new(batch.get_position(index), record, &request, state);
+    let mut draw = Draw::new(position, record, &request, state);
     if let Some(editor) = reader.source.get_editor() {
         editor.edit_draw(&mut draw);
     }
@@ -44,31 +52,51 @@ pub(super) fn resolve_draw(reader: &ReadState, batch: &LoadedBatch, index: usize
     (status = 404, response = ProblemResponse),
 ))]
 pub(super) async fn get_draw(
-    State(reader): State<ReadState>,
+    State(mut reader): State<ReadState>,
     Path(position): Path<String>,
     query: QueryParameters,
 ) -> Result<Response, Problem> {
     let (position, wait) = (Position(parse_integer("position", &position)?), query.parse_wait()?);
     reader.check_readable()?;
-    let (draw, height) = load_draw(&reader, position).await?;
+    reader.update_region(position);
+    let LoadedDraw { draw, height, record } = load_draw(&reader, position).await?;
     if draw.status == DrawStatus::Ready || wait.is_zero() {
         return reader.encode_response(&draw);
     }
-    // The batch is loaded again afterwards, so that waiting requests do not pin batches in memory.
-    let is_ready = || {
-        reader.index.read_ledger(|ledger| ledger.get_draw_state(draw.round, position, height).value.is_some())
+    let is_ready =
+        |ledger: &BeaconLedger| ledger.get_draw_state(draw.round, position, height).value.is_some();
+    let readiness = timeout(wait, reader.index.wait_after_round(draw.round, is_ready));
+    _ = reader.index.wait_while_readable(readiness).await?;
+    let draw = match record {
+        Some(record) => {
+            let resolve = async move |reader: ReadState| resolve_record(&reader, position, height, &record);
+            reader.schedule_read(ReadSize::Small, resolve).await.expect("the record had a draw before")
+        }
+        None => load_draw(&reader, position).await?.draw,
     };
-    reader.index.wait_while_readable(reader.index.wait_until(is_ready, wait)).await?;
-    reader.encode_response(&load_draw(&reader, position).await?.0)
+    reader.encode_response(&draw)
 }
 
-async fn load_draw(reader: &ReadState, position: Position) -> Result<(Draw, Height), Problem> {
+struct LoadedDraw {
+    draw: Draw,
+    height: Height,
+    /// `None` above `MAX_HELD_RECORD_BYTES`.
+    record: Option<Vec<u8>>,
+}
+
+async fn load_draw(reader: &ReadState, position: Position) -> Result<LoadedDraw, Problem> {
     let read = move |reader: ReadState| async move {
         let batch = reader.load_records(&reader.locate_batch_at(position).await?, position, 1).await?;
-        let draw = resolve_draw(&reader, &batch, batch.find_index(position)).ok_or_else(|| {
+        let (record, height) =
+            (batch.records.get_record(batch.find_index(position)).unwrap_or_default(), batch.height);
+        let draw = resolve_record(&reader, position, height, record).ok_or_else(|| {
             Problem::new(StatusCode::NOT_FOUND, format!("the record at position {position} has no draw"))
         })?;
-        Ok((draw, batch.height))
+        Ok(LoadedDraw {
+            draw,
+            height,
+            record: (record.len() <= MAX_HELD_RECORD_BYTES).then(|| record.to_vec()),
+        })
     };
     reader.schedule_batch_read(ReadSize::Small, read).await
 }

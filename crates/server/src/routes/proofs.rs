@@ -21,11 +21,12 @@ use crate::scheduler::ReadSize;
     (status = 404, response = ProblemResponse),
 ))]
 pub(super) async fn get_proof(
-    State(reader): State<ReadState>,
+    State(mut reader): State<ReadState>,
     Path(position): Path<String>,
 ) -> Result<Response, Problem> {
     let position = Position(parse_integer("position", &position)?);
     reader.check_readable()?;
+    reader.update_region(position);
     reader.read_batches(|reader| read_proof(reader, position)).await
 }
 

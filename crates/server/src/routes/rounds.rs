@@ -51,10 +51,8 @@ impl RoundSource for ReadState {
     }
 
     fn wait_for_round(&self, round: Round) -> BoxFuture<'_, ()> {
-        let is_published =
-            move || self.index.read_ledger(|ledger| ledger.get_published_round(round).is_some());
-        Box::pin(async move {
-            self.index.wait_until(is_published, Duration::MAX).await;
-        })
+        Box::pin(
+            self.index.wait_after_round(round, move |ledger| ledger.get_published_round(round).is_some()),
+        )
     }
 }

@@ -1,3 +1,4 @@
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
@@ -6,6 +7,7 @@ use axum::response::Response;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 use tower::ServiceExt;
+use wildgate_api::{Draw, DrawStatus};
 use wildgate_types::Height;
 
 use super::*;
@@ -19,8 +21,7 @@ fn create_router() -> (Arc<TestLog>, Arc<ChainIndex>, Router) {
     let (log, reader) = TestLog::create_reader();
     let record = r#"{"kind":"d","data":0,"draw":{"id":"a","round":9,"type":"shuffle","size":4,"count":1}}"#;
     (0..2).for_each(|_| log.append_batch([record.to_owned()]));
-    let runtime = tokio::runtime::Handle::current();
-    let limits = ReadLimits { runtime, concurrency: 1, max_response_bytes: 32 << 20, max_cached_bytes: 0 };
+    let limits = ReadLimits::on_current_runtime(1, 32 << 20);
     (log.clone(), reader.index.clone(), build_read_router(reader.index, log, limits))
 }
 
@@ -70,4 +71,13 @@ async fn readers_of_an_unavailable_batch_fail_together_and_delay_no_other_read()
         assert_eq!(read.await.unwrap().status(), 503);
     }
     assert!(start_time.elapsed() < 61 * SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_for_a_draw_loads_its_batch_once() {
+    let (log, _, router) = create_router();
+    let response = spawn_read(&router, "/v1/draws/0?wait=60s").await.unwrap();
+    let draw: Draw =
+        serde_json::from_slice(&to_bytes(response.into_body(), usize::MAX).await.unwrap()).unwrap();
+    assert_eq!((draw.status, log.load_count.load(Ordering::Relaxed)), (DrawStatus::Pending, 1));
 }

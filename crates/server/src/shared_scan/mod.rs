@@ -20,10 +20,8 @@ use self::scanner::Scanner;
 use crate::loaded_batch::EntryKind;
 use crate::reader::ReadState;
 use crate::scan::{Chunk, Scan, ScanOutput};
+use crate::scheduler::LogRegion;
 
-/// The scans that start at most this far from the end of the log have their own task, so that no read of old
-/// batches delays them.
-const MAX_TAIL_RECORD_COUNT: u64 = 32_768;
 /// A stream whose client has not taken this many chunks leaves the shared scan, and joins again once it has.
 const MAX_UNREAD_CHUNK_COUNT: usize = 2;
 /// A stream that is behind sends its events once it has this much.
@@ -34,25 +32,25 @@ pub(crate) type Subscription = mpsc::Receiver<Result<Chunk, Problem>>;
 
 #[derive(Default)]
 pub(crate) struct SharedScans {
-    /// Each task starts with its first scan. A request has at most one scan in these queues.
-    tail: OnceLock<mpsc::UnboundedSender<Box<Subscriber>>>,
-    backlog: OnceLock<mpsc::UnboundedSender<Box<Subscriber>>>,
+    /// By `LogRegion`. Each task starts with its first scan. A request has at most one scan in these queues.
+    arrivals: [OnceLock<mpsc::UnboundedSender<Box<Subscriber>>>; 2],
 }
 
 impl SharedScans {
     pub fn subscribe_scan(&self, reader: &ReadState, scan: Scan) -> Subscription {
-        let log_end = reader.get_end_position();
-        let is_tail = log_end.0.saturating_sub(scan.position.0) <= MAX_TAIL_RECORD_COUNT;
-        let is_endless = is_tail && scan.format.page_name.is_none();
+        let (log_end, region) = (reader.get_end_position(), reader.find_region(scan.position));
+        let is_endless = region == LogRegion::Tail && scan.format.page_name.is_none();
         let end_position = if is_endless { Position(u64::MAX) } else { log_end };
         let start_task = || {
             let (sender, arrivals) = mpsc::unbounded_channel();
-            reader.scheduler.get_runtime().spawn(Scanner::new(reader.clone()).run_steps(arrivals));
+            let mut scanner_reader = reader.clone();
+            scanner_reader.region = region;
+            reader.scheduler.get_runtime(region).spawn(Scanner::new(scanner_reader).run_steps(arrivals));
             sender
         };
         let (sender, subscription) = mpsc::channel(MAX_UNREAD_CHUNK_COUNT);
         let subscriber = Box::new(Subscriber { scan, end_position, output: ScanOutput::default(), sender });
-        let arrivals = if is_tail { &self.tail } else { &self.backlog }.get_or_init(start_task);
+        let arrivals = self.arrivals[region as usize].get_or_init(start_task);
         assert!(arrivals.send(subscriber).is_ok(), "a scanner runs as long as the process");
         subscription
     }
