@@ -206,6 +206,7 @@ impl ClientDriver {
         for Envelope { recipients, message } in messages {
             self.transport.multicast(recipients, &message);
         }
+        self.fetcher.set_base_timeout(self.producer.get_base_timeout());
         let status = self.producer.get_status();
         self.status.send_if_modified(|published| std::mem::replace(published, status) != status);
         self.lease.send_if_modified(|published| std::mem::replace(published, status.lease) != status.lease);

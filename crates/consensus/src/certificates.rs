@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use wildgate_types::limits::MAX_URGENT_SYNC_BLOCK_COUNT;
 use wildgate_types::{
     Block, BlsSignature, CertificateError, CommitProof, CommittedSegment, Committee, Digest, History,
     LogRecord, QuorumCertificate, Rank, SegmentError, SyncInfo, TimeoutCertificate, ValidatorIndex, Verified,
@@ -168,6 +169,14 @@ impl Certificates {
         let target_view = self.target.as_ref().map(|target| target.vote.rank.view).unwrap_or_default();
         let epoch = self.get_proven_view().max(target_view).epoch;
         !self.chain.has_schedule(epoch) || !self.contains_block(&self.get_highest().vote.block)
+    }
+
+    /// Whether a verified certificate shows that more than `MAX_URGENT_SYNC_BLOCK_COUNT` blocks are missing.
+    pub fn is_far_behind(&self) -> bool {
+        self.target.as_ref().is_some_and(|target| {
+            target.vote.height.0 > self.chain.get_height().0 + MAX_URGENT_SYNC_BLOCK_COUNT
+                && self.is_ahead(&target.vote)
+        })
     }
 
     /// The certificates that prove this validator's committed height and `view`, which is its current one.

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use wildgate_beacon::EntryError;
 use wildgate_types::{
-    BatchError, BeaconEntry, Block, CertificateError, CommittedSegment, Committee, LogRecord, Message,
-    Misconduct, Peer, Rank, SegmentError, ShareSigner, Tuning, ValidatorIndex, View, VotingState,
+    BatchError, BeaconEntry, Block, CertificateError, CommittedSegment, Committee, Height, LogRecord,
+    Message, Misconduct, Peer, Rank, SegmentError, ShareSigner, Tuning, ValidatorIndex, View, VotingState,
     WriterMacKey,
 };
 
@@ -60,6 +60,11 @@ pub enum Input {
     ShardsRepaired,
     /// An element of `Output::entry_checks` has passed `verify_entries`.
     EntriesVerified(Vec<BeaconEntry>),
+    /// The result for an element of `Output::segment_reads`.
+    SegmentRead {
+        requester: ValidatorIndex,
+        segment: Option<Box<CommittedSegment>>,
+    },
 }
 
 /// A validator passes through these in order after each start.
@@ -100,6 +105,8 @@ pub struct Output {
     pub events: Vec<Event>,
     /// To verify on idle CPU time. A driver may drop them, and need not wake the replica for a result.
     pub entry_checks: Vec<Vec<BeaconEntry>>,
+    /// For each requester, the first height of a segment of `SEGMENT_BLOCK_COUNT` blocks, to read without delaying a vote.
+    pub segment_reads: Vec<(ValidatorIndex, Height)>,
 }
 
 /// For logs, metrics and stored evidence; no rule depends on the driver handling these.

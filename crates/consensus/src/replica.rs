@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use wildgate_beacon::AttestationPool;
 use wildgate_types::{
-    Block, BlsSignature, Committee, History, Message, Peer, ProducerId, Proposal, SyncInfo, ValidatorIndex,
-    View, VotingState,
+    Block, BlsSignature, Committee, Digest, History, Message, Peer, ProducerId, Proposal, SyncInfo,
+    ValidatorIndex, View, VotingState,
 };
 
 use crate::batch_pool::BatchPool;
@@ -164,6 +164,9 @@ impl Replica {
             }
             Input::RoundTripMeasured(round_trip) => self.context.timing.set_round_trip(round_trip),
             Input::EntriesVerified(entries) => self.pools.attestations.insert_verified_entries(&entries),
+            Input::SegmentRead { requester, segment } => {
+                self.send_segment(requester, segment.map(|segment| *segment))
+            }
             Input::ShardsRepaired => self.startup.finish_repair(),
         }
         self.effects.timers.advance_time(now.elapsed);
@@ -244,6 +247,13 @@ impl Replica {
     /// The uncommitted blocks up to the highest certified one; `None` while some are missing.
     pub fn find_certified_path(&self) -> Option<Vec<&Block>> {
         self.certificates.find_path(self.certificates.get_highest().vote.block)
+    }
+
+    /// The hashes of the uncommitted blocks up to the highest certified one, whose certificate may be deferred.
+    pub fn list_uncommitted_hashes(&self) -> Vec<Digest> {
+        let last_hash = self.certificates.get_highest_vote().block;
+        let path = self.certificates.find_path(last_hash).unwrap_or_default();
+        path.iter().map(|block| block.get_parent()).chain([last_hash]).skip(1).collect()
     }
 
     pub fn build_sync_info(&self) -> SyncInfo {

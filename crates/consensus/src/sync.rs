@@ -14,7 +14,7 @@ use crate::effects::Effects;
 use crate::timers::Timer;
 use crate::timing::RETRANSMISSION_INTERVAL;
 
-/// In base timeouts: the response after a full segment also waits for the storing of that segment.
+/// In base timeouts, and at least `RETRANSMISSION_INTERVAL`: a source reads a bulk response at a low priority.
 const BULK_SYNC_FACTOR: u32 = 8;
 /// Each unanswered request doubles the next one's recipients and timeout, this many times.
 const MAX_DOUBLING_COUNT: u32 = 5;
@@ -30,8 +30,7 @@ struct Claim {
 #[derive(Clone, Copy)]
 struct OpenRequest {
     send_time: Duration,
-    /// Its first timeout, in base timeouts.
-    timeout_factor: u32,
+    is_bulk: bool,
 }
 
 pub(crate) struct BlockSync {
@@ -42,7 +41,8 @@ pub(crate) struct BlockSync {
     failure_count: u32,
     /// Starts at the validator's own index, to spread requests over the peers.
     last_source: ValidatorIndex,
-    has_full_segment: bool,
+    /// When the last response arrived, if it had a full segment.
+    full_segment_time: Option<Duration>,
 }
 
 impl BlockSync {
@@ -52,7 +52,7 @@ impl BlockSync {
             open_request: None,
             failure_count: 0,
             last_source: index,
-            has_full_segment: false,
+            full_segment_time: None,
         }
     }
 
@@ -73,17 +73,24 @@ impl BlockSync {
 
     /// Whether start-up should wait. Hostile claims alone delay it by one request.
     pub fn is_catching_up(&self, context: &Context, certificates: &Certificates) -> bool {
-        self.is_required(context, certificates) || (self.open_request.is_some() && self.failure_count == 0)
+        self.is_required(context, certificates)
+            || ((self.open_request.is_some() || self.full_segment_time.is_some()) && self.failure_count == 0)
     }
 
     /// A response has committed `block_count` blocks. After one with none, the deadline paces the next request.
     /// Its sync info replaces the claim of `sender`, which may have lost that certificate in a power loss.
-    pub fn record_response(&mut self, sender: ValidatorIndex, block_count: u64, has_full_segment: bool) {
+    pub fn record_response(
+        &mut self,
+        now: Duration,
+        sender: ValidatorIndex,
+        block_count: u64,
+        has_full_segment: bool,
+    ) {
         self.claims.remove(&sender);
         if block_count > 0 {
             self.open_request = None;
             self.failure_count = 0;
-            self.has_full_segment = has_full_segment;
+            self.full_segment_time = has_full_segment.then_some(now);
             self.claims.values_mut().for_each(|claim| claim.is_requested = false);
         }
     }
@@ -96,8 +103,7 @@ impl BlockSync {
     ) {
         self.claims.retain(|_, claim| certificates.is_ahead(&claim.vote));
         if !self.is_missing_blocks(certificates) {
-            self.open_request = None;
-            self.failure_count = 0;
+            (self.open_request, self.full_segment_time, self.failure_count) = (None, None, 0);
             return;
         }
         if let Some(request) = self.open_request {
@@ -107,18 +113,24 @@ impl BlockSync {
             self.open_request = None;
             self.failure_count = MAX_DOUBLING_COUNT.min(self.failure_count + 1);
         }
+        // Storing a segment at a low priority may take longer than any timeout, so the next input sends the request.
+        if self.full_segment_time == Some(context.now) {
+            return effects.timers.set_timer(Timer::SyncRequest, context.now + Duration::from_nanos(1));
+        }
+        let is_bulk = self.full_segment_time.take().is_some() || certificates.is_far_behind();
         let sources = self.select_sources(context, certificates);
         let Some(&last_source) = sources.last() else { return };
         self.last_source = last_source;
         request_blocks(certificates, sources, effects);
-        let timeout_factor = if std::mem::take(&mut self.has_full_segment) { BULK_SYNC_FACTOR } else { 1 };
-        let request = *self.open_request.insert(OpenRequest { send_time: context.now, timeout_factor });
+        let request = *self.open_request.insert(OpenRequest { send_time: context.now, is_bulk });
         effects.timers.set_timer(Timer::SyncRequest, self.compute_deadline(context, request));
     }
 
     /// Uses the present base timeout, since the one at the time of `request` may have measured an outage.
     fn compute_deadline(&self, context: &Context, request: OpenRequest) -> Duration {
-        let timeout = context.timing.get_base_timeout() * request.timeout_factor;
+        let timeout = context.timing.get_base_timeout();
+        let timeout =
+            if request.is_bulk { RETRANSMISSION_INTERVAL.max(timeout * BULK_SYNC_FACTOR) } else { timeout };
         request.send_time + timeout.max(RETRANSMISSION_INTERVAL.min(timeout * (1 << self.failure_count)))
     }
 

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use wildgate_consensus::RETRANSMISSION_INTERVAL;
+use wildgate_types::limits::MAX_URGENT_SYNC_BLOCK_COUNT;
 use wildgate_types::{Height, ProducerId, ValidatorIndex};
 
 /// The validators that the first poll asks.
@@ -21,6 +22,8 @@ struct ValidatorState {
     /// `None` until the transport has reported either.
     is_connected: Option<bool>,
     penalty_end: Option<Duration>,
+    /// The committed height at which it was disconnected.
+    absence_height: Option<Height>,
     /// The first height that it was asked for since the last poll.
     requested_height: Option<Height>,
 }
@@ -53,6 +56,18 @@ impl ProgressPoller {
 
     pub fn set_connected(&mut self, validator: ValidatorIndex, is_connected: bool) {
         self.validators[validator.to_usize()].is_connected = Some(is_connected);
+    }
+
+    pub fn start_absence(&mut self, validator: ValidatorIndex, committed_height: Height) {
+        self.validators[validator.to_usize()].absence_height.get_or_insert(committed_height);
+    }
+
+    /// A validator that has missed many blocks can neither lead nor answer a poll before it has fetched them.
+    pub fn end_absence(&mut self, now: Duration, validator: ValidatorIndex, committed_height: Height) {
+        let absence_height = self.validators[validator.to_usize()].absence_height.take();
+        if absence_height.is_some_and(|height| committed_height.0 > height.0 + MAX_URGENT_SYNC_BLOCK_COUNT) {
+            self.penalize_validator(now, validator);
+        }
     }
 
     pub fn count_connected(&self) -> usize {
@@ -123,6 +138,19 @@ mod tests {
         let mut poller = ProgressPoller::new(100, ProducerId(0), start);
         (0..100).for_each(|index| poller.set_connected(ValidatorIndex(index), true));
         (poller, start)
+    }
+
+    #[test]
+    fn only_a_validator_that_has_missed_many_blocks_is_penalized_at_its_return() {
+        let ((mut poller, start), validator) = (create_connected_poller(), ValidatorIndex(2));
+        for (missed_count, expected) in
+            [(MAX_URGENT_SYNC_BLOCK_COUNT, false), (MAX_URGENT_SYNC_BLOCK_COUNT + 1, true)]
+        {
+            poller.start_absence(validator, Height(1_000));
+            poller.start_absence(validator, Height(1_100));
+            poller.end_absence(start, validator, Height(1_000 + missed_count));
+            assert_eq!(poller.is_penalized(start, validator), expected);
+        }
     }
 
     #[test]

@@ -259,11 +259,17 @@ impl<Reply> Producer<Reply> {
     }
 
     /// `round_trip` is the time on the wire to a quorum of validators.
+    /// Without the backoff. It follows the time in which a quorum answers a probe.
+    pub fn get_base_timeout(&self) -> Duration {
+        self.monitor.get_block_interval()
+    }
+
     pub fn set_round_trip(&mut self, round_trip: Duration) {
         self.monitor.set_round_trip(round_trip);
     }
 
     pub fn handle_connected(&mut self, now: Now, validator: ValidatorIndex) {
+        self.poller.end_absence(now.elapsed, validator, self.get_height());
         self.poller.set_connected(validator, true);
         // Batches may have been lost with an earlier connection, so `update_standby` sends them again.
         self.delivery.standby.take_if(|standby| standby.validator == validator);
@@ -280,6 +286,7 @@ impl<Reply> Producer<Reply> {
     }
 
     pub fn handle_disconnected(&mut self, validator: ValidatorIndex) {
+        self.poller.start_absence(validator, self.get_height());
         self.poller.set_connected(validator, false);
         self.delivery.standby.take_if(|standby| standby.validator == validator);
     }

@@ -14,6 +14,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{FutureExt as _, Stream, StreamExt as _, TryStreamExt as _, stream};
@@ -44,6 +45,10 @@ const VALIDATOR_PIPELINE_BYTES: usize = 1 << 20;
 
 /// After this long, plus the transfer time, more validators are asked. A late response still counts.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(120);
+/// On busy cores all validators are late, and asking more would only add to their load. So the timeout is at least this
+/// many of the producer's base timeouts, up to `MAX_ADAPTED_TIMEOUT`.
+const BASE_TIMEOUT_FACTOR: u32 = 2;
+const MAX_ADAPTED_TIMEOUT: Duration = Duration::from_secs(2);
 /// A larger committee sends more responses per group, so it gets a multiple of `RESPONSE_TIMEOUT`.
 const VALIDATORS_PER_TIMEOUT: usize = 200;
 /// The first pause after every validator was asked. A block that was just committed needs a short one.
@@ -115,6 +120,8 @@ struct SharedFetcher {
     transport: Box<dyn RequestTransport>,
     local: Option<LocalShards>,
     state: Mutex<FetcherState>,
+    /// Atomic, because a fetch of low priority may hold `state`.
+    base_timeout_us: AtomicU64,
 }
 
 /// A cheap handle. The owner of the transport's events passes each `ShardResponse` to it.
@@ -129,7 +136,17 @@ impl ShardFetcher {
     ) -> Self {
         let ranking = PeerRanking::new(&committee, local.is_none());
         let state = Mutex::new(FetcherState { ranking, next_request_id: 0, routes: BTreeMap::new() });
-        Self(Arc::new(SharedFetcher { committee, transport: Box::new(transport), local, state }))
+        Self(Arc::new(SharedFetcher {
+            committee,
+            transport: Box::new(transport),
+            local,
+            state,
+            base_timeout_us: AtomicU64::new(0),
+        }))
+    }
+
+    pub fn set_base_timeout(&self, timeout: Duration) {
+        self.0.base_timeout_us.store(timeout.as_micros() as u64, Ordering::Relaxed);
     }
 
     /// Never blocks. Drops a response that was not requested, or whose group has finished.
@@ -220,6 +237,8 @@ impl GroupFetch {
         // The shards arrive on many connections.
         let transfer_time = compute_transfer_time(sum_payload_bytes(&blocks)) / 2;
         let timeout_factor = shared.committee.get_validator_count().div_ceil(VALIDATORS_PER_TIMEOUT) as u32;
+        let base_timeout = Duration::from_micros(shared.base_timeout_us.load(Ordering::Relaxed));
+        let adapted_timeout = MAX_ADAPTED_TIMEOUT.min(base_timeout * BASE_TIMEOUT_FACTOR);
         Self {
             collector: ShardCollector::new(shared.committee.clone(), blocks),
             shared,
@@ -227,7 +246,7 @@ impl GroupFetch {
             responses,
             asked: BTreeSet::new(),
             awaited: BTreeMap::new(),
-            response_timeout: RESPONSE_TIMEOUT * timeout_factor + transfer_time,
+            response_timeout: adapted_timeout.max(RESPONSE_TIMEOUT * timeout_factor) + transfer_time,
             spare_count: 0,
         }
     }

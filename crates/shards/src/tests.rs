@@ -22,6 +22,8 @@ enum Answer {
     Lagging,
     /// Each response is arriving for this long.
     Slow(Duration),
+    /// Each response starts after this long.
+    Late(Duration),
 }
 
 struct TestNetwork {
@@ -103,7 +105,7 @@ async fn serve_shards(
             Answer::Corrupt => blocks[0].1[0].data = vec![0xff; blocks[0].1[0].data.len()].into(),
             Answer::Wiped => blocks.clear(),
             Answer::Lagging if own_request_count <= 2 => blocks.clear(),
-            Answer::Slow(duration) => tokio::time::sleep(duration).await,
+            Answer::Slow(duration) | Answer::Late(duration) => tokio::time::sleep(duration).await,
             Answer::Lagging | Answer::Honest => {}
         }
         tokio::time::sleep(RESPONSE_DELAY).await;
@@ -186,6 +188,15 @@ async fn arriving_responses_are_awaited_without_asking_every_validator() {
     network.assert_fetch_succeeds().await;
     assert!(network.request_count.load(Ordering::Relaxed) < VALIDATOR_COUNT.into());
     start_network(1, |_| Answer::Slow(PROGRESS_TIMEOUT * 60)).assert_fetch_succeeds().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_further_validators_are_asked_while_probes_show_that_all_are_late() {
+    let delay = Duration::from_millis(800);
+    let network = start_network(1, |_| Answer::Late(delay));
+    network.fetcher.set_base_timeout(delay);
+    network.assert_fetch_succeeds().await;
+    assert_eq!(network.request_count.load(Ordering::Relaxed), 2 * usize::from(DATA_SHARD_COUNT));
 }
 
 #[tokio::test(start_paused = true)]

@@ -46,5 +46,7 @@ pub const MAX_EXPANSION_FACTOR: usize = 10;
 /// The block count at which a `CommittedSegment` ends at its next commit proof. Both sides verify that
 /// proof, which costs as much as transferring about 400 blocks.
 pub const SEGMENT_BLOCK_COUNT: u64 = 1_024;
+/// A sync of more blocks than this is *bulk* work, which both sides do at a low priority. A voter lags by fewer.
+pub const MAX_URGENT_SYNC_BLOCK_COUNT: u64 = 256;
 /// The encoded size of its blocks at which a `CommittedSegment` does so too.
 pub const SEGMENT_BYTES: usize = 4 * MIB;

@@ -2,6 +2,7 @@
 //!
 //! A follower's block takes five system calls: one poll, read, write, fsync and send.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,6 +19,7 @@ use wildgate_node::{
 use wildgate_shards::{RequestQueue, ShardRequest};
 use wildgate_storage::{Log, LogReader};
 use wildgate_transport::{Poller, RoundTripSampler, TransportEvent};
+use wildgate_types::limits::MAX_URGENT_SYNC_BLOCK_COUNT;
 use wildgate_types::{
     Block, BlockData, CommittedSegment, Committee, Height, LogRecord, Message, Peer, ProducerId,
     SyncResponse, ValidatorIndex, VoteSigner, WriterMacKey,
@@ -29,6 +31,7 @@ use crate::events::EventRecorder;
 use crate::fsync_delegate::{FsyncClient, create_fsync_channel};
 use crate::report::{DriverStatus, ReportSchedule};
 use crate::requests::DriverRequest;
+use crate::segment_reads::SegmentReads;
 use crate::turn_forecast::TurnForecast;
 
 /// This many of a leader's successors already have its priority.
@@ -44,6 +47,7 @@ pub(crate) struct Driver {
     /// `None` on the leading thread.
     fsync_client: Option<FsyncClient>,
     entry_checks: EntryChecks,
+    segment_reads: SegmentReads,
     /// The start of the current pass, if it has had a proposal.
     proposal_time: Option<Duration>,
     forecast: TurnForecast,
@@ -61,9 +65,9 @@ fn read_clock(start_time: Instant) -> Now {
     Now { elapsed: start_time.elapsed(), unix_ms: get_unix_time_ms() }
 }
 
-fn has_full_segment(message: &Message) -> bool {
+fn has_bulk_segment(message: &Message) -> bool {
     matches!(message, Message::SyncResponse(SyncResponse { committed: Some(segment), .. })
-        if segment.is_full())
+        if segment.blocks.len() as u64 > MAX_URGENT_SYNC_BLOCK_COUNT || segment.is_full())
 }
 
 pub(crate) fn create_participant(
@@ -110,6 +114,7 @@ impl Driver {
             group_commit: GroupCommit::default(),
             fsync_client: None,
             entry_checks: EntryChecks::default(),
+            segment_reads: SegmentReads::new(),
             proposal_time: None,
             start_time,
             round_trip_sampler: RoundTripSampler::default(),
@@ -192,6 +197,9 @@ impl Driver {
         for request in self.validator.requests.take_requests() {
             self.handle_request(request)?;
         }
+        while let Some(input) = self.segment_reads.take_input() {
+            self.handle_input(input)?;
+        }
         if let Some(round_trip) = self.round_trip_sampler.poll_sample(now, &self.validator.transport) {
             self.handle_input(Input::RoundTripMeasured(round_trip))?;
         }
@@ -251,9 +259,6 @@ impl Driver {
     fn handle_transport_event(&mut self, event: TransportEvent) -> anyhow::Result<()> {
         let input = match event {
             TransportEvent::Message(peer, Message::ShardRequest { request_id, heights }) => {
-                if heights.iter().any(|&height| height > self.participant.get_chain().get_height()) {
-                    self.handle_input(Input::ReadRequested)?;
-                }
                 self.shard_requests.push_request(ShardRequest { peer, request_id, heights });
                 return Ok(());
             }
@@ -305,9 +310,9 @@ impl Driver {
         transport.multicast(recipients, &Message::Recovering { view: self.participant.get_view() });
     }
 
-    /// Whether `message` is a full segment for a validator that is starting. No vote waits for that work.
+    /// Whether `message` is a bulk segment for a validator that is starting. No vote waits for that work.
     fn is_bulk_sync(&self, message: &Message) -> bool {
-        has_full_segment(message) && self.participant.get_phase() < Phase::Repairing
+        has_bulk_segment(message) && self.participant.get_phase() < Phase::Repairing
     }
 
     fn handle_input(&mut self, input: Input) -> anyhow::Result<()> {
@@ -327,7 +332,10 @@ impl Driver {
     fn apply_output(&mut self, now: Duration, mut output: Output) -> anyhow::Result<()> {
         let envelopes = self.group_commit.admit_messages(now, &mut output);
         self.send_envelopes(envelopes);
-        let Output { records, committed, events, entry_checks, .. } = output;
+        let Output { records, committed, events, entry_checks, segment_reads, .. } = output;
+        for (requester, first_height) in segment_reads {
+            self.segment_reads.start_read(self.validator.clone(), requester, first_height);
+        }
         for entries in entry_checks {
             self.entry_checks.start_check(self.validator.clone(), entries);
         }
@@ -401,7 +409,7 @@ impl Driver {
     }
 
     fn send_envelopes(&self, envelopes: Vec<Envelope>) {
-        let is_bulk = envelopes.iter().any(|envelope| has_full_segment(&envelope.message));
+        let is_bulk = envelopes.iter().any(|envelope| has_bulk_segment(&envelope.message));
         for Envelope { recipients, mut message } in envelopes {
             if let Message::ProbeReply { status, .. } = &mut message {
                 status.is_receiving =
@@ -418,7 +426,14 @@ impl Driver {
     #[cold]
     fn serve_shard_request(&mut self) {
         let Some(request) = self.shard_requests.pop_request() else { return };
-        let blocks = request.collect_shards(|height| match self.validator.reader.read_data(height)? {
+        // The requester verifies each shard against its header, so no pairing check need commit the block here first.
+        let (reader, committed_height) = (&self.validator.reader, self.participant.get_chain().get_height());
+        let hashes = LazyCell::new(|| self.participant.list_uncommitted_hashes());
+        let read_data = |height: Height| match height.0.checked_sub(committed_height.0 + 1) {
+            Some(depth) => reader.read_block_data(height, *hashes.get(depth as usize)?).ok()?,
+            None => reader.read_data(height),
+        };
+        let blocks = request.collect_shards(|height| match read_data(height)? {
             BlockData::Shards(shards) => Some(shards),
             BlockData::Payloads(_) => None,
         });

@@ -17,6 +17,7 @@ mod repair;
 mod report;
 mod requests;
 mod restore;
+mod segment_reads;
 mod shard_owner;
 mod turn_forecast;
 mod vote_delays;
@@ -104,6 +105,11 @@ async fn serve_as_validator(context: NodeContext) -> anyhow::Result<()> {
         anyhow::bail!("identity is {}; expected a validator", config.identity);
     };
     ensure!(index.to_usize() < committee.get_validator_count(), "validator {index} is not in genesis");
+    let (driver_sender, driver_result) = spawn_driver_thread()?;
+    // The handshakes of many validators that return together would otherwise take the cores from the voters.
+    if !config.is_first_start {
+        lower_thread_priority(ThreadPriority::Service);
+    }
     let retention = faults.borrow().retention;
     let mut restored = restore_log(&config.data_dir, &committee, index, retention)?;
     write_initial_state(&mut restored.log, &mut config, &committee)?;
@@ -164,7 +170,7 @@ async fn serve_as_validator(context: NodeContext) -> anyhow::Result<()> {
     });
     let driver =
         Driver::new(validator.clone(), participant, start_time, poller.into_poller(), faults.clone());
-    let driver_result = spawn_driver(driver, early_events)?;
+    _ = driver_sender.send((Box::new(driver), early_events));
     lower_thread_priority(ThreadPriority::Service);
     start_blocking_thread(&tokio::runtime::Handle::current());
     tokio::spawn(forward_faults(validator.clone(), faults));
@@ -183,17 +189,23 @@ async fn serve_as_validator(context: NodeContext) -> anyhow::Result<()> {
     }
 }
 
-fn spawn_driver(
-    driver: Driver,
-    early_events: Vec<TransportEvent>,
-) -> anyhow::Result<oneshot::Receiver<anyhow::Result<()>>> {
-    let (sender, receiver) = oneshot::channel();
-    let run_driver = move || _ = sender.send(driver.run_event_loop(early_events));
+/// A driver, and the events that preceded it.
+type DriverStart = (Box<Driver>, Vec<TransportEvent>);
+
+/// The thread keeps the caller's present priority, and runs the driver that it is sent.
+fn spawn_driver_thread()
+-> anyhow::Result<(oneshot::Sender<DriverStart>, oneshot::Receiver<anyhow::Result<()>>)> {
+    let ((start_sender, start), (sender, receiver)) = (oneshot::channel::<DriverStart>(), oneshot::channel());
+    let run_driver = move || {
+        if let Ok((driver, early_events)) = start.blocking_recv() {
+            _ = sender.send(driver.run_event_loop(early_events));
+        }
+    };
     std::thread::Builder::new()
         .name("leading".to_owned())
         .spawn(run_driver)
         .context("cannot start a thread")?;
-    Ok(receiver)
+    Ok((start_sender, receiver))
 }
 
 /// A vote in a deleted or damaged log would not survive a restart.

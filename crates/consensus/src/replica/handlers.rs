@@ -9,7 +9,7 @@ use wildgate_types::{
 
 use super::{Replica, ViewMessage};
 use crate::context::Context;
-use crate::interface::Violation;
+use crate::interface::{Phase, Violation};
 
 impl Replica {
     pub(super) fn handle_message(
@@ -19,6 +19,9 @@ impl Replica {
         history: &dyn History,
     ) -> Result<Option<ViewMessage>, Violation> {
         match (peer, message) {
+            // No vote can follow yet, and each would cost a pairing check.
+            (Peer::Validator(_), Message::Proposal(_))
+                if self.startup.get_phase() < Phase::Repairing && self.certificates.is_far_behind() => {}
             (Peer::Validator(sender), Message::Proposal(proposal)) => {
                 self.handle_proposal_sync_info(sender, &proposal)?;
                 return Ok(Some(ViewMessage::Proposal(proposal)));
@@ -275,6 +278,7 @@ impl Replica {
         self.certificates.accept_branch(uncommitted, &sync_info.highest_certificate, &mut self.effects)?;
         let has_full_segment = committed.as_ref().is_some_and(|segment| segment.is_full());
         self.sync.record_response(
+            self.context.now,
             sender,
             self.get_chain().get_height().0 - previous_height.0,
             has_full_segment,

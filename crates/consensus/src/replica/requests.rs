@@ -1,8 +1,9 @@
 //! Answers the requests of validators and producers, within their budgets.
 
+use wildgate_types::limits::MAX_URGENT_SYNC_BLOCK_COUNT;
 use wildgate_types::{
-    Height, History, LogRecord, Message, Peer, ProbeStatus, ProducerId, Recovery, SyncInfo, Timeout,
-    ValidatorIndex, View,
+    CommittedSegment, Height, History, LogRecord, Message, Peer, ProbeStatus, ProducerId, Recovery, SyncInfo,
+    Timeout, ValidatorIndex, View,
 };
 
 use super::Replica;
@@ -92,19 +93,29 @@ impl Replica {
         first_height: Height,
         history: &dyn History,
     ) {
-        let (context, peer) = (&self.context, Peer::Validator(sender));
-        if !self.budgets.reserve_blocks(context.now, peer) {
+        if !self.budgets.reserve_blocks(self.context.now, sender.into()) {
             return;
         }
-        let committed = serving::read_segment(context, history, &self.effects, first_height);
+        if self.get_chain().get_height().0.saturating_sub(first_height.0) >= MAX_URGENT_SYNC_BLOCK_COUNT {
+            self.effects.output.segment_reads.push((sender, first_height));
+        } else {
+            self.send_segment(
+                sender,
+                serving::read_segment(&self.context, history, &self.effects, first_height),
+            );
+        }
+    }
+
+    pub(super) fn send_segment(&mut self, requester: ValidatorIndex, committed: Option<CommittedSegment>) {
+        let context = &self.context;
         if let Some(segment) = &committed {
-            self.budgets.charge_blocks(context.now, peer, &segment.blocks);
+            self.budgets.charge_blocks(context.now, requester.into(), &segment.blocks);
         }
         // A follower needs the parent of the open proposal, even if a higher certificate has been shown since.
         let open_parent = self.proposer.as_ref().and_then(|proposer| proposer.get_open_parent());
         let certificate = open_parent.unwrap_or(self.certificates.get_highest());
         let response = serving::build_sync_response(context, &self.certificates, committed, certificate);
-        self.effects.send_message([sender], response);
+        self.effects.send_message([requester], response);
     }
 
     pub(super) fn answer_progress_request(

@@ -171,8 +171,11 @@ fn an_excerpt_decodes_only_unaltered_and_at_its_own_indexes() {
     let committee = create_committee(4, 1);
     for record_count in [1, 31, 32, 33, 64, 97, 200] {
         let parse_record = |index| {
-            let draw =
-                if index % 3 == 0 { r#","draw":{"id":"a","round":9,"type":"shuffle","size":6}"# } else { "" };
+            let draw = if index % 3 == 0 {
+                r#","draw":{"id":"a","round":9,"type":"shuffle","size":6,"count":2}"#
+            } else {
+                ""
+            };
             Record::parse_json(format!(r#"{{"kind":"a","data":{index}{draw}}}"#).as_bytes()).unwrap()
         };
         let request =

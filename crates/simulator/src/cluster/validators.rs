@@ -5,8 +5,9 @@ use std::time::Duration;
 use rand::Rng;
 use wildgate_adversary::Participant;
 use wildgate_consensus::{Envelope, Event, GroupCommit, Input, Now, Output, Phase, ReplicaConfig};
+use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 use wildgate_types::{
-    Block, CommittedSegment, Committee, Height, Hostility, LogRecord, Message, Peer, ProducerId,
+    Block, CommittedSegment, Committee, Height, History, Hostility, LogRecord, Message, Peer, ProducerId,
     ValidatorIndex, VotingState,
 };
 
@@ -172,7 +173,7 @@ impl Cluster {
         let was_pending = group_commit.is_pending();
         let envelopes = group_commit.admit_messages(self.network.now, &mut output);
         let is_group_start = group_commit.is_pending() && !was_pending;
-        let Output { records, committed, events, entry_checks, .. } = output;
+        let Output { records, committed, events, entry_checks, segment_reads, .. } = output;
         entry_checks.into_iter().for_each(|entries| self.start_entry_check(endpoint, entries));
         events.into_iter().for_each(|event| self.check_event(endpoint, event));
         committed.iter().for_each(|segment| self.check_validator_commit(endpoint, segment));
@@ -184,6 +185,14 @@ impl Cluster {
             self.checkers.record_verdict(Invariant::Durable, verdict);
         }
         envelopes.into_iter().for_each(|envelope| self.send_envelope(endpoint, envelope));
+        for (requester, first_height) in segment_reads {
+            let segment = self.validators[endpoint].disk.read_segment(
+                &self.committee,
+                first_height,
+                SEGMENT_BLOCK_COUNT,
+            );
+            self.queue_input(endpoint, Input::SegmentRead { requester, segment: segment.map(Box::new) });
+        }
         // Without a machine no input waits, so a group takes those that arrive within a random time.
         if is_group_start && self.machine.is_none() {
             let delay = self.generator.random_range(Duration::ZERO..=GroupCommit::MAX_DELAY);

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use wildgate_consensus::{GroupCommit, Input, Phase};
+use wildgate_consensus::{GroupCommit, Input, Phase, RETRANSMISSION_INTERVAL};
 use wildgate_simulator::{Cluster, ClusterConfig, CrashPoint, DiskFault, Noise};
 use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 use wildgate_types::{Behavior, Message, Peer, Timeout, ValidatorIndex};
@@ -123,6 +123,29 @@ fn a_long_sync_asks_another_peer_for_each_segment() {
     let (segments, sources): (Vec<_>, Vec<_>) = requests.take().into_iter().take(3).unzip();
     assert_eq!(segments, [0, 1, 2]);
     assert_ne!(sources[1], sources[2]);
+    assert_live_and_safe(&mut cluster);
+}
+
+#[test]
+fn a_validator_that_is_far_behind_asks_one_peer_at_a_time() {
+    let mut cluster = start_cluster(1, 7, 32);
+    cluster.crash_validator(0, DiskFault::PowerLoss);
+    for step in 1..=5 {
+        wait_until(&mut cluster, |cluster| get_replica(cluster, 1).get_chain().get_height().0 >= step * 100);
+    }
+    let request_count = Rc::new(Cell::new(0));
+    let counter = request_count.clone();
+    cluster.set_filter(move |sender, _, message| {
+        let is_request = sender == ValidatorIndex(0).into() && matches!(message, Message::SyncRequest { .. });
+        counter.set(counter.get() + usize::from(is_request));
+        !is_request
+    });
+    cluster.restart_validator(0);
+    wait_until(&mut cluster, |_| request_count.get() > 0);
+    cluster.run_for(RETRANSMISSION_INTERVAL * 9 / 10);
+    assert_eq!(request_count.get(), 1);
+    cluster.set_filter(|_, _, _| true);
+    wait_until(&mut cluster, |cluster| is_voting(cluster, 0));
     assert_live_and_safe(&mut cluster);
 }
 
