@@ -1,7 +1,7 @@
 //! Finds the hash chains of the `KeyIndex` that may hold a key, in constant memory.
 //!
 //! Each segment of the index has buckets, each with a Bloom filter and the newest entry of its chain. Only the
-//! newest segment's are in memory. The others are in unnamed files with one row per bucket, so that one read
+//! newest segment's are in memory. The others are in files with one row per bucket, so that one read
 //! covers a key's buckets in `GROUP_SEGMENT_COUNT` segments.
 
 use std::fs::File;
@@ -86,16 +86,25 @@ impl SegmentBuckets {
 pub(crate) struct SegmentGroup {
     file: File,
     pub segment_count: usize,
+    /// Enters each row's checksum, so that the rows of another index are invalid.
+    pub seed: u32,
 }
 
 impl SegmentGroup {
-    /// The segments of `earlier` and then `segment`, in a new file in `directory`. Blocks on the disk.
+    pub fn open(path: &Path, segment_count: usize, seed: u32) -> io::Result<Self> {
+        Ok(Self { file: File::open(path)?, segment_count, seed })
+    }
+
+    /// The segments of `earlier` and then `segment`, in a new file that replaces `path`. Blocks on the disk.
     pub fn write_group(
-        directory: &Path,
+        path: &Path,
+        seed: u32,
         earlier: Option<&Self>,
         segment: &SegmentBuckets,
     ) -> io::Result<Self> {
-        let file = tempfile::tempfile_in(directory)?;
+        let temporary_path = tempfile::TempPath::try_from_path(path.with_extension("new"))?;
+        let file =
+            File::options().read(true).write(true).create(true).truncate(true).open(&temporary_path)?;
         let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, &file);
         let row_bytes = earlier.map_or(0, Self::count_row_bytes);
         let (mut rows, mut row) = (vec![0; ROWS_PER_COPY * row_bytes], Vec::new());
@@ -106,14 +115,19 @@ impl SegmentGroup {
                 if offset == 0 {
                     earlier.file.read_exact_at(&mut rows, (bucket_index * row_bytes) as u64)?;
                 }
-                row.extend_from_slice(check_row(bucket_index, &rows[offset..offset + row_bytes])?);
+                row.extend_from_slice(check_row(
+                    earlier.seed,
+                    bucket_index,
+                    &rows[offset..offset + row_bytes],
+                )?);
             }
             row.extend_from_slice(bucket);
-            row.extend(compute_checksum(bucket_index, &row));
+            row.extend(compute_checksum(seed, bucket_index, &row));
             writer.write_all(&row)?;
         }
         writer.into_inner()?;
-        Ok(Self { file, segment_count: earlier.map_or(0, |earlier| earlier.segment_count) + 1 })
+        temporary_path.persist(path).map_err(|failure| failure.error)?;
+        Ok(Self { file, seed, segment_count: earlier.map_or(0, |earlier| earlier.segment_count) + 1 })
     }
 
     fn count_row_bytes(&self) -> usize {
@@ -125,19 +139,19 @@ impl SegmentGroup {
         let mut buffer = [0; GROUP_SEGMENT_COUNT * size_of::<Bucket>() + CHECKSUM_BYTES];
         let row = &mut buffer[..self.count_row_bytes()];
         self.file.read_exact_at(row, (location.bucket_index * self.count_row_bytes()) as u64)?;
-        let buckets = check_row(location.bucket_index, row)?.as_chunks().0.iter().enumerate();
+        let buckets = check_row(self.seed, location.bucket_index, row)?.as_chunks().0.iter().enumerate();
         Ok(buckets.filter_map(|(index, bucket)| Some((index, location.find_chain(bucket)?))).collect())
     }
 }
 
-fn compute_checksum(bucket_index: usize, buckets: &[u8]) -> [u8; CHECKSUM_BYTES] {
-    (xxhash_rust::xxh3::xxh3_64(buckets) as u32 ^ bucket_index as u32).to_le_bytes()
+fn compute_checksum(seed: u32, bucket_index: usize, buckets: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    (xxhash_rust::xxh3::xxh3_64(buckets) as u32 ^ seed ^ bucket_index as u32).to_le_bytes()
 }
 
 /// The buckets of `row`. A damaged filter could hide a key, whose retry would then be saved again.
-fn check_row(bucket_index: usize, row: &[u8]) -> io::Result<&[u8]> {
+fn check_row(seed: u32, bucket_index: usize, row: &[u8]) -> io::Result<&[u8]> {
     let (buckets, checksum) = row.split_at(row.len() - CHECKSUM_BYTES);
-    if checksum != compute_checksum(bucket_index, buckets) {
+    if checksum != compute_checksum(seed, bucket_index, buckets) {
         return Err(io::Error::other(format!("the filters of bucket {bucket_index} are damaged")));
     }
     Ok(buckets)
@@ -153,11 +167,13 @@ mod tests {
             (tempfile::tempdir().unwrap(), KeyLocation::new(ShortHash::hash_key("a")));
         let mut segment = SegmentBuckets::new();
         segment.insert_key(location, 7);
-        let first = SegmentGroup::write_group(directory.path(), None, &SegmentBuckets::new()).unwrap();
-        let group = SegmentGroup::write_group(directory.path(), Some(&first), &segment).unwrap();
+        let path = directory.path().join("filters");
+        let first = SegmentGroup::write_group(&path, 1, None, &SegmentBuckets::new()).unwrap();
+        let group = SegmentGroup::write_group(&path, 2, Some(&first), &segment).unwrap();
         assert_eq!(group.read_chains(location).unwrap(), [(1, 7)]);
+        assert!(SegmentGroup::open(&path, 2, 1).unwrap().read_chains(location).is_err());
         group.file.write_all_at(&vec![0; BUCKET_COUNT * group.count_row_bytes()], 0).unwrap();
         assert!(group.read_chains(location).is_err());
-        assert!(SegmentGroup::write_group(directory.path(), Some(&group), &segment).is_err());
+        assert!(SegmentGroup::write_group(&path, 3, Some(&group), &segment).is_err());
     }
 }

@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::fs::File;
-use std::io::{self, BufReader, Read as _};
+use std::io::{self, BufReader, Read as _, Seek as _, SeekFrom};
 use std::os::unix::fs::FileExt as _;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -26,6 +26,7 @@ use crate::identity::{IndexUpdate, RequestIdentity, SavedRequest, ShortHash};
 use crate::key_buckets::{
     ChainPointer, GROUP_SEGMENT_COUNT, KeyLocation, SEGMENT_ENTRY_COUNT, SegmentBuckets, SegmentGroup,
 };
+use crate::key_summary::{SegmentEnd, StoredSummary, build_group_path, remove_summary};
 
 /// Version 1 did not identify its chain, and version 2 may lack the keys of valid batches that release 0.3.0 took for
 /// undecodable. Version 3 had no checksum across entries, and version 4 had no salt and only one gateway's keys. Such a
@@ -129,17 +130,52 @@ struct IndexSummary {
     stored_segment_count: usize,
     /// The further segments: one, except during an update and after a failed `write_full_segment`.
     segments: VecDeque<SegmentBuckets>,
+    /// Of each of those that is full.
+    segment_ends: VecDeque<SegmentEnd>,
 }
 
 impl IndexSummary {
     /// Covers the entries up to the last checkpoint before any damage.
-    fn read_file(file: &File, directory: &Path) -> Result<Self, IndexError> {
+    fn read_file(file: &File, path: &Path) -> Result<Self, IndexError> {
+        if let Some(stored) = Self::load_stored(file, path)
+            && let summary = stored.read_entries(file, path)?
+            && summary.checkpoint.is_some()
+        {
+            return Ok(summary);
+        }
+        remove_summary(path);
+        Self::default().read_entries(file, path)
+    }
+
+    /// The full segments. Only a later checkpoint entry proves that they are those of `file`.
+    fn load_stored(file: &File, path: &Path) -> Option<Self> {
+        let StoredSummary { salt, segment_count, end, group_seeds } = StoredSummary::read_file(path)?;
+        let (header, mut bytes) =
+            (KeyIndexEntry::Header { format_version: INDEX_FORMAT_VERSION, salt }, [0; ENTRY_BYTES]);
+        file.read_exact_at(&mut bytes, 0).ok().filter(|()| bytes == header.encode_entry(salt, 0))?;
+        let open_group = |(index, seed)| {
+            let count = GROUP_SEGMENT_COUNT.min(segment_count - index * GROUP_SEGMENT_COUNT);
+            SegmentGroup::open(&build_group_path(path, index), count, seed).ok().map(Arc::new)
+        };
+        Some(Self {
+            salt,
+            entry_count: segment_count as u64 * SEGMENT_ENTRY_COUNT,
+            checksum: end.checksum,
+            draw_rounds: end.draw_rounds,
+            groups: group_seeds.into_iter().enumerate().map(open_group).collect::<Option<_>>()?,
+            stored_segment_count: segment_count,
+            ..Self::default()
+        })
+    }
+
+    fn read_entries(self, file: &File, path: &Path) -> Result<Self, IndexError> {
         /// The file is reopened after every error, and a repeated read is no progress.
         static MAX_READ_INDEX: AtomicU64 = AtomicU64::new(0);
-        let (mut summary, mut uncovered) = (Self::default(), Vec::new());
+        let (mut summary, mut uncovered) = (self, Vec::new());
         let (mut reader, mut bytes) = (BufReader::with_capacity(READ_BUFFER_BYTES, file), [0; ENTRY_BYTES]);
         let mut is_writable = true;
-        for entry_index in 0..file.metadata()?.len() / ENTRY_BYTES as u64 {
+        reader.seek(SeekFrom::Start(summary.entry_count * ENTRY_BYTES as u64))?;
+        for entry_index in summary.entry_count..file.metadata()?.len() / ENTRY_BYTES as u64 {
             reader.read_exact(&mut bytes)?;
             match KeyIndexEntry::decode_entry(summary.salt, entry_index, &bytes) {
                 Some(KeyIndexEntry::Header { format_version, .. })
@@ -164,8 +200,7 @@ impl IndexSummary {
                     if MAX_READ_INDEX.fetch_max(entry_index, Ordering::Relaxed) < entry_index {
                         report_progress();
                     }
-                    while is_writable && let Some(result) = summary.write_full_segment(directory).transpose()
-                    {
+                    while is_writable && let Some(result) = summary.write_full_segment(path).transpose() {
                         match result {
                             Ok(group) => _ = summary.replace_full_segment(group),
                             // Lookups use the segments in memory. The next update writes them, or returns the error.
@@ -194,17 +229,30 @@ impl IndexSummary {
     }
 
     /// The group for `replace_full_segment`, if a full segment is in memory. Blocks on the disk.
-    fn write_full_segment(&self, directory: &Path) -> io::Result<Option<SegmentGroup>> {
-        let open_group = self.groups.get(self.stored_segment_count / GROUP_SEGMENT_COUNT).map(Arc::as_ref);
-        let full_segment = self.segments.front().filter(|_| self.segments.len() > 1);
-        full_segment.map(|segment| SegmentGroup::write_group(directory, open_group, segment)).transpose()
+    fn write_full_segment(&self, path: &Path) -> io::Result<Option<SegmentGroup>> {
+        let (Some(segment), Some(end), 2..) =
+            (self.segments.front(), self.segment_ends.front(), self.segments.len())
+        else {
+            return Ok(None);
+        };
+        let group_index = self.stored_segment_count / GROUP_SEGMENT_COUNT;
+        let (group_path, open_group) = (build_group_path(path, group_index), self.groups.get(group_index));
+        remove_summary(path);
+        let group =
+            SegmentGroup::write_group(&group_path, end.checksum, open_group.map(Arc::as_ref), segment)?;
+        let group_seeds =
+            self.groups[..group_index].iter().map(|group| group.seed).chain([group.seed]).collect();
+        let segment_count = self.stored_segment_count + 1;
+        StoredSummary { salt: self.salt, segment_count, end: end.clone(), group_seeds }.write_file(path)?;
+        Ok(Some(group))
     }
 
-    /// Returns the former groups, since closing a large unnamed file blocks.
+    /// Returns the former groups, since closing a large replaced file blocks.
     fn replace_full_segment(&mut self, group: SegmentGroup) -> Arc<[Arc<SegmentGroup>]> {
         let full_groups = &self.groups[..self.stored_segment_count / GROUP_SEGMENT_COUNT];
         let groups = full_groups.iter().cloned().chain([Arc::new(group)]).collect();
         self.segments.pop_front();
+        self.segment_ends.pop_front();
         self.stored_segment_count += 1;
         std::mem::replace(&mut self.groups, groups)
     }
@@ -229,13 +277,17 @@ impl IndexSummary {
                 self.segments[segment_index].insert_key(KeyLocation::new(identity.key_hash), link);
             }
         }
+        if self.entry_count.is_multiple_of(SEGMENT_ENTRY_COUNT) {
+            self.segment_ends
+                .push_back(SegmentEnd { checksum: self.checksum, draw_rounds: self.draw_rounds.clone() });
+        }
     }
 }
 
 struct SharedIndex {
     file: File,
-    /// For the unnamed files of `summary`.
-    directory: PathBuf,
+    /// The names of the files of `summary` extend it.
+    path: PathBuf,
     /// Covers only entries that are already in `file`.
     summary: RwLock<IndexSummary>,
     /// Held for a whole update, whereas `summary` is never locked for writing during IO.
@@ -251,17 +303,16 @@ impl KeyIndex {
     /// Creates the file if needed, and drops what follows its last intact checkpoint. Blocks on the disk.
     pub fn open(path: &Path) -> Result<Self, IndexError> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        let directory = path.with_file_name(".");
-        let summary = IndexSummary::read_file(&file, &directory)?;
-        Self::resume_file(file, directory, summary)
+        let summary = IndexSummary::read_file(&file, path)?;
+        Self::resume_file(file, path.to_owned(), summary)
     }
 
     /// An empty index in the same file. Blocks on the disk.
     pub fn clear_entries(self) -> Result<Self, IndexError> {
-        Self::resume_file(self.0.file.try_clone()?, self.0.directory.clone(), IndexSummary::default())
+        Self::resume_file(self.0.file.try_clone()?, self.0.path.clone(), IndexSummary::default())
     }
 
-    fn resume_file(file: File, directory: PathBuf, summary: IndexSummary) -> Result<Self, IndexError> {
+    fn resume_file(file: File, path: PathBuf, summary: IndexSummary) -> Result<Self, IndexError> {
         let byte_count = summary.entry_count * ENTRY_BYTES as u64;
         if byte_count < file.metadata()?.len() {
             // After a power loss, the dropped entries must not reappear behind new ones.
@@ -270,7 +321,7 @@ impl KeyIndex {
         }
         let index = Self(Arc::new(SharedIndex {
             file,
-            directory,
+            path,
             summary: RwLock::new(summary),
             writer: Mutex::new(()),
             max_byte_count: byte_count.into(),
@@ -307,6 +358,11 @@ impl KeyIndex {
 
     /// The saved requests with this key. Only earlier releases have saved more than one.
     pub fn find_requests(&self, key_hash: ShortHash) -> Result<Vec<SavedRequest>, IndexError> {
+        // The next `open` then reads the whole file, and drops what is damaged.
+        self.read_requests(key_hash).inspect_err(|_| remove_summary(&self.0.path))
+    }
+
+    fn read_requests(&self, key_hash: ShortHash) -> Result<Vec<SavedRequest>, IndexError> {
         let (summary, location) = (self.0.summary.read(), KeyLocation::new(key_hash));
         let (mut chains, groups): (Vec<_>, _) =
             (summary.list_chains(location).collect(), summary.groups.clone());
@@ -416,7 +472,7 @@ impl KeyIndex {
         }
         loop {
             // Lookups go on under this read lock, because only this function waits for the write lock.
-            let Some(group) = self.0.summary.read().write_full_segment(&self.0.directory)? else {
+            let Some(group) = self.0.summary.read().write_full_segment(&self.0.path)? else {
                 return Ok(());
             };
             let _former_groups = self.0.summary.write().replace_full_segment(group);
@@ -430,6 +486,33 @@ pub(crate) mod tests {
 
     pub fn create_checkpoint(height: Height) -> Checkpoint {
         Checkpoint { height, anchor_height: height, anchor_hash: Digest::default() }
+    }
+
+    /// In a directory of its own, which also has the summary and the filters.
+    struct TestFile {
+        file: tempfile::NamedTempFile,
+        _directory: tempfile::TempDir,
+    }
+
+    impl TestFile {
+        fn new() -> Self {
+            let directory = tempfile::tempdir().unwrap();
+            Self { file: tempfile::NamedTempFile::new_in(&directory).unwrap(), _directory: directory }
+        }
+    }
+
+    impl std::ops::Deref for TestFile {
+        type Target = tempfile::NamedTempFile;
+
+        fn deref(&self) -> &Self::Target {
+            &self.file
+        }
+    }
+
+    impl AsRef<Path> for TestFile {
+        fn as_ref(&self) -> &Path {
+            self.file.path()
+        }
     }
 
     const KEYS_PER_HEIGHT: u64 = 70;
@@ -470,9 +553,46 @@ pub(crate) mod tests {
         assert_eq!(index.list_draw_rounds(), (0..=LAST_HEIGHT / 2).map(Round).collect());
     }
 
+    /// Opening skips the full segments, so a lookup finds their damage. It fails, and the gateway opens the index again.
+    fn reopen_after_error(path: &Path) -> KeyIndex {
+        let index = complete_index(path);
+        for request in (0..KEYS_PER_HEIGHT * LAST_HEIGHT).map(create_request) {
+            match index.find_requests(request.identity.key_hash) {
+                Ok(matches) => assert_eq!(matches, [request]),
+                Err(_) => return complete_index(path),
+            }
+        }
+        index
+    }
+
+    #[test]
+    fn opening_reads_only_the_last_segment() {
+        let file = TestFile::new();
+        let stored_count = complete_index(file.path()).0.summary.read().stored_segment_count;
+        assert!(stored_count > GROUP_SEGMENT_COUNT);
+        let zeros = vec![0; (stored_count * SEGMENT_ENTRY_COUNT as usize - 1) * ENTRY_BYTES];
+        file.as_file().write_all_at(&zeros, ENTRY_BYTES as u64).unwrap();
+        assert_eq!(KeyIndex::open(file.path()).unwrap().get_height(), Height(LAST_HEIGHT));
+        check_index(&reopen_after_error(file.path()));
+    }
+
+    #[test]
+    fn finds_every_key_if_the_summary_or_the_filters_are_empty_or_of_another_index() {
+        let (file, other) = (TestFile::new(), TestFile::new());
+        create_overwritten_index(other.path(), 200);
+        complete_index(file.path());
+        for extension in ["summary", "filters-0", "filters-1"] {
+            let other_bytes = std::fs::read(other.path().with_added_extension(extension)).unwrap_or_default();
+            for bytes in [other_bytes, Vec::new()] {
+                std::fs::write(file.path().with_added_extension(extension), bytes).unwrap();
+                check_index(&reopen_after_error(file.path()));
+            }
+        }
+    }
+
     #[test]
     fn finds_every_key_after_truncation_or_damage_at_any_offset() {
-        let file = tempfile::NamedTempFile::new().unwrap();
+        let file = TestFile::new();
         check_index(&complete_index(file.path()));
         let intact = std::fs::read(&file).unwrap();
         for offset in (0..intact.len()).step_by(997) {
@@ -481,7 +601,7 @@ pub(crate) mod tests {
             let zeroed = [&intact[..offset], &vec![0; intact.len() - offset]].concat();
             for bytes in [&intact[..offset], &flipped, &zeroed] {
                 std::fs::write(&file, bytes).unwrap();
-                check_index(&complete_index(file.path()));
+                check_index(&reopen_after_error(file.path()));
                 check_index(&KeyIndex::open(file.path()).unwrap());
             }
         }
@@ -493,9 +613,9 @@ pub(crate) mod tests {
         let (path, segment_directory) = (root.path().join("index"), root.path().join("segments"));
         complete_index(&path);
         let file = File::options().read(true).write(true).open(&path).unwrap();
-        let summary = IndexSummary::read_file(&file, &segment_directory).unwrap();
+        let summary = IndexSummary::read_file(&file, &segment_directory.join("index")).unwrap();
         assert!(summary.segments.len() > GROUP_SEGMENT_COUNT + 1);
-        let index = KeyIndex::resume_file(file, segment_directory.clone(), summary).unwrap();
+        let index = KeyIndex::resume_file(file, segment_directory.join("index"), summary).unwrap();
         check_index(&index);
 
         let write_checkpoint =
@@ -512,7 +632,7 @@ pub(crate) mod tests {
 
     #[test]
     fn reports_damage_that_occurs_while_it_is_open() {
-        let file = tempfile::NamedTempFile::new().unwrap();
+        let file = TestFile::new();
         let index = complete_index(file.path());
         file.as_file().write_all_at(&[0xff; 4], ENTRY_BYTES as u64 + 40).unwrap();
         assert!(matches!(
@@ -523,7 +643,7 @@ pub(crate) mod tests {
 
     /// An open index of the first height's keys after `padding_count` checkpoints. A complete index then overwrites its file.
     fn create_overwritten_index(path: &Path, padding_count: usize) -> KeyIndex {
-        let backup = tempfile::NamedTempFile::new().unwrap();
+        let backup = TestFile::new();
         complete_index(backup.path());
         let index = KeyIndex::open(path).unwrap();
         for _ in 0..padding_count {
@@ -538,7 +658,7 @@ pub(crate) mod tests {
 
     #[test]
     fn lookup_in_an_overwritten_file_is_an_error_and_not_a_miss() {
-        let file = tempfile::NamedTempFile::new().unwrap();
+        let file = TestFile::new();
         let index = create_overwritten_index(file.path(), 3);
         for key in 0..KEYS_PER_HEIGHT {
             let result = index.find_requests(create_request(key).identity.key_hash);
@@ -552,7 +672,7 @@ pub(crate) mod tests {
         let get_bucket = |key| KeyLocation::new(create_request(key).identity.key_hash).bucket_index;
         let other_key = (1..).find(|&key| get_bucket(key) == get_bucket(0)).unwrap();
         let [(file, index), (other_file, _)] = [0, other_key].map(|key| {
-            let file = tempfile::NamedTempFile::new().unwrap();
+            let file = TestFile::new();
             let index = KeyIndex::open(file.path()).unwrap();
             let update = IndexUpdate { requests: vec![create_request(key)], ..IndexUpdate::default() };
             index.write_update(&update, create_checkpoint(Height(1))).unwrap();
@@ -567,7 +687,7 @@ pub(crate) mod tests {
     fn update_of_an_overwritten_file_fails_and_keeps_its_keys() {
         // Without padding, the open index is a prefix of the other.
         for padding_count in [0, 3, 1_000] {
-            let file = tempfile::NamedTempFile::new().unwrap();
+            let file = TestFile::new();
             let index = create_overwritten_index(file.path(), padding_count);
             let result = index.write_update(&IndexUpdate::default(), create_checkpoint(Height(1)));
             check_index(&complete_index(file.path()));
@@ -577,8 +697,7 @@ pub(crate) mod tests {
 
     #[test]
     fn finds_every_key_in_a_file_that_starts_with_another_index() {
-        let (file, other) =
-            (tempfile::NamedTempFile::new().unwrap(), tempfile::NamedTempFile::new().unwrap());
+        let (file, other) = (TestFile::new(), TestFile::new());
         let padded_index = KeyIndex::open(other.path()).unwrap();
         for _ in 0..3 {
             padded_index.write_update(&IndexUpdate::default(), create_checkpoint(Height(0))).unwrap();
@@ -596,7 +715,7 @@ pub(crate) mod tests {
 
     #[test]
     fn keeps_no_entry_that_no_checkpoint_covers() {
-        let file = tempfile::NamedTempFile::new().unwrap();
+        let file = TestFile::new();
         complete_index(file.path());
         let intact = std::fs::read(&file).unwrap();
         let version_1 = [
@@ -615,7 +734,7 @@ pub(crate) mod tests {
 
     #[test]
     fn refuses_an_unknown_format_version() {
-        let file = tempfile::NamedTempFile::new().unwrap();
+        let file = TestFile::new();
         std::fs::write(&file, KeyIndexEntry::Header { format_version: 7, salt: 0 }.encode_entry(0, 0))
             .unwrap();
         assert!(matches!(KeyIndex::open(file.path()), Err(IndexError::FormatVersion(7))));

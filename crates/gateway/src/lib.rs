@@ -14,6 +14,7 @@ mod identity;
 mod indexer;
 mod key_buckets;
 mod key_index;
+mod key_summary;
 mod label_index;
 mod label_pages;
 mod lease;
