@@ -124,7 +124,7 @@ class FaultInjector:
         self.wait_for_step("a new receipt at every gateway", lambda: all(saved_times[g] > start for g in gateways))
 
     def create_hostile_faults(self) -> list[Any]:
-        behaviors = self.random.sample(BEHAVIORS, 2)
+        behaviors = [*self.random.sample(BEHAVIORS, 2), "forge_checkpoints"]
         fault = {"type": "hostile", "validators": self.hostile_indexes, "behaviors": behaviors}
         censorship = {"censored_key": CENSORED_KEY} if "censor" in behaviors else {}
         return [fault | censorship] if self.hostile_indexes else []

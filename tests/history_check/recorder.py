@@ -41,6 +41,8 @@ def record_new_network(
     scenario_path.write_text(
         f"seed = {workload.seed}\nvalidators = {validator_count}\nhostile = {hostile_count}\n"
         f'gateways = 2\nepoch_length = {epoch_length}\nbeacon_period = "1s"\nbeacon_mode = "{workload.beacon_mode}"\n'
+        # A segment then has about 50 heights, so the faults meet seals, and wiped nodes join from checkpoints.
+        f'[tuning]\nsegment_size = "{64 * validator_count}KiB"\n'
     )
     network.launch("--scenario", str(scenario_path))
     try:
