@@ -13,7 +13,7 @@ use wildgate_types::Digest;
 use crate::active_file::ActiveFile;
 use crate::appender::Appender;
 use crate::base::{Base, StoredBase};
-use crate::durability::{fsync_directory, fsync_file, remove_file, rename_file};
+use crate::durability::{fsync_all, fsync_file, remove_file, rename_file};
 use crate::error::IoContext as _;
 use crate::frame::{BodyCodec, FileHeader, FrameFile};
 use crate::height_table::HeightTable;
@@ -87,9 +87,9 @@ impl LockedDirectory {
         let mut create_file = || {
             let mut file = File::create(&temporary_path)?;
             io::copy(&mut content, &mut file)?;
-            fsync_file(&file)?;
+            fsync_all(&file)?;
             rename_file(&temporary_path, &self.log_path)?;
-            fsync_directory(&self.handle)?;
+            fsync_all(&self.handle)?;
             // Whoever created the directory may not have fsynced its entry.
             File::open(self.log_path.with_file_name(".."))?.sync_all()
         };
@@ -147,7 +147,7 @@ impl LockedDirectory {
     }
 
     pub fn fsync_entries(&self) -> Result<(), StorageError> {
-        fsync_directory(&self.handle).name_operation("fsync the directory of", &self.log_path)
+        fsync_all(&self.handle).name_operation("fsync the directory of", &self.log_path)
     }
 
     /// Removes what an interrupted rotation has left, and the later segments under a restored backup. Such files have no

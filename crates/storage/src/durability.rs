@@ -12,10 +12,11 @@ pub fn fsync_file(file: &File) -> io::Result<()> {
     Ok(())
 }
 
-pub fn fsync_directory(directory: &File) -> io::Result<()> {
-    directory.sync_all()?;
+/// Also makes the other metadata durable, and the entries of a directory.
+pub fn fsync_all(file: &File) -> io::Result<()> {
+    file.sync_all()?;
     #[cfg(test)]
-    crate::crash_tests::observe_fsync(directory);
+    crate::crash_tests::observe_fsync(file);
     Ok(())
 }
 

@@ -10,7 +10,7 @@ use parking_lot::{Mutex, RwLock};
 use wildgate_types::{Block, BlockData, Digest, Height};
 
 use crate::StorageError;
-use crate::durability::fsync_directory;
+use crate::durability::fsync_all;
 use crate::error::IoContext as _;
 use crate::segment::{Segment, SegmentRange};
 
@@ -134,7 +134,7 @@ impl SealedSegments {
 
     pub fn fsync_entries(&self) -> Result<(), StorageError> {
         File::open(&self.directory)
-            .and_then(|handle| fsync_directory(&handle))
+            .and_then(|handle| fsync_all(&handle))
             .name_operation("fsync", &self.directory)
     }
 
