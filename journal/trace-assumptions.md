@@ -17,27 +17,29 @@ The review's conclusion was that no design removes them. That was wrong: it only
 
 | Option | Assessment |
 |---|---|
-| Keep them proven, and list them as limits | A correct app fails `--fail-on-findings`, and a limit is no fix. |
-| More heuristics: recurring records, a key's other draws, conflicting members of `data` | These existed. Each left a smallest correct app that it missed. They are deleted. |
+| **Keep them proven, and say that a proven finding describes requests** | Chosen in the end. Such an app fails `--fail-on-findings` until it sets `scope` or `ignore_kinds`, or sends operations, as with 0.4.0. |
+| More heuristics: recurring records, a key's other draws, conflicting members of `data` | The first two exist, and cover the usual correct apps. The third is deleted, since the trace omits the text of records under load. |
 | Prove a loop by `age_ms` of `Wildgate-Call` | Tasks that start within one timer tick have the same call start, so it is not exact. |
 | Put the assumptions into the presets | Most users run a preset, so the false findings would stay. |
 | One switch for all four | An app with heartbeats could then prove no late bet. |
-| **Suspect them, unless `Wildgate-Operation`, `scope` or an entry of `assume` states the fact** | Chosen. The open fact names the header and the setting. |
+| Suspect them, unless `Wildgate-Operation`, `scope` or a new setting `assume` states the fact | Built in `74e78283`, and reverted for its cost below. |
 
-Without a declaration, a duplicate stays proven if it has a draw, whose id is unique, or if nothing served its lost bet: the app has then either repeated or abandoned that bet.
+In that commit, a duplicate stayed proven without a declaration if it has a draw, whose id is unique, or if nothing served its lost bet: the app has then either repeated or abandoned that bet.
 
-## Cost
+## The cost of suspecting them
 
-This is a real loss of default strictness. With no header and no setting, `bet_after_draw` and `retry_storm` are never proven, and `duplicate_write` is only suspected for an app that reads its log.
+It was a large loss of default strictness. With no header and no setting, `bet_after_draw` and `retry_storm` are never proven, and `duplicate_write` is only suspected for an app that reads its log.
 Such a run says so in its summary, and passes unless a test fails or `--fail-on-findings=suspected` is set.
 
-| Defect of an example | Without a declaration | Now |
+| Defect of an example | Without a declaration | What it needed |
 |---|---|---|
 | Card game `no_key`, `new_key` | Suspected, and the test fails | They send an operation, and are proven. |
 | Card game `late_bet` | Suspected, and the test fails | Proven with the game's `scenario.toml` |
 | Roulette `tight_loop` | Suspected, and every test passes | The roulette's client sends an operation, so it is proven. |
 
-The regression tests of the findings run with all four assumptions, which can only add proven findings. One of them, whose app repeats equal bets on purpose, failed that way, and runs without.
+So every pipeline that relied on `--fail-on-findings` for a late bet or a retry loop would have started to pass, and four defects of the examples needed a change to stay proven.
+Those defects are common, and the correct apps above are rare and are told at once what to set. A missed defect tells nobody. Assuming all four facts by default was no way out: it proved a
+`duplicate_write` for a regression test's correct app, which repeats equal bets on purpose.
 
 ## The hole cards' `needless_allow_late`
 

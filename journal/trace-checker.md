@@ -121,4 +121,4 @@ The first version still proved three kinds of finding for correct apps, and pass
 | A bet that is recorded after its draw has expired | Suspected. Each scope keeps the last readiness of its expired draws, and its count of draws, in 24 bytes. | Counting it as unchecked, which would make an overloaded run inconclusive. |
 | A write that the app cancels while `delay_receipt` holds it | A cancellation. It was a proven `abandoned_write`, since its entry looked like that of `lose_response`. | |
 
-Three kinds of correct app still got a proven finding after that review. [Assumptions](trace-assumptions.md) has them, and replaces the first two rows above.
+Three kinds of correct app still got a proven finding after that review. [Another entry](trace-assumptions.md) has them, and why they stay.

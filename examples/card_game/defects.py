@@ -2,7 +2,6 @@
 
 import itertools
 import time
-import uuid
 from collections.abc import Iterable
 from contextlib import closing, suppress
 from typing import cast
@@ -18,9 +17,9 @@ DRAW_TIMEOUT_S = 10
 POLL_INTERVAL_S = 0.2
 
 
-def submit_with_timeout(house: House, record: Record, operation: str | None = None) -> None:
+def submit_with_timeout(house: House, record: Record) -> None:
     with closing(Client(house.network.read_descriptor()["gateway_url"], timeout_s=BET_TIMEOUT_S)) as client:
-        client.submit_records([record], operation=operation)
+        client.submit_records([record])
 
 
 class NoKeyHouse(House):
@@ -29,20 +28,16 @@ class NoKeyHouse(House):
     def save_bet(self, record: Record) -> bool:
         url = self.network.read_descriptor()["gateway_url"] + "/v1/records"
         retries = urllib3.Retry(total=20, allowed_methods=["POST"], status_forcelist=[429, 503, 504])
-        # It changes no response. It tells the findings that equal requests are one bet, and not those of two players.
-        headers = {"Wildgate-Operation": str(uuid.uuid4())}
-        body = {"records": [record]}
-        return urllib3.request("POST", url, json=body, headers=headers, retries=retries, timeout=60).status == 200
+        return urllib3.request("POST", url, json={"records": [record]}, retries=retries, timeout=60).status == 200
 
 
 class NewKeyHouse(House):
     """Repeats the call after a timeout. Each call has a new idempotency key, so the bet can be saved twice."""
 
     def save_bet(self, record: Record) -> bool:
-        operation = str(uuid.uuid4())
         while True:
             with suppress(UnknownOutcomeError):
-                submit_with_timeout(self, record, operation)
+                submit_with_timeout(self, record)
                 return True
 
 

@@ -116,11 +116,7 @@ export class Gateway {
     const [idempotencyKey, body] = [randomUUID(), JSON.stringify({ records: [record] })];
     let isOutcomeUnknown = false;
     const sendAttempt = async () => {
-      // The optional second header tells Wildgate's findings that these attempts are one write.
-      const headers = {
-        "Idempotency-Key": this.selectAttemptKey(idempotencyKey),
-        "Wildgate-Operation": idempotencyKey,
-      };
+      const headers = { "Idempotency-Key": this.selectAttemptKey(idempotencyKey) };
       const path = `/v1/records?allow_late=${isOutcomeUnknown}`;
       const answer = await this.sendRequest<Receipt>(path, { method: "POST", headers, body });
       isOutcomeUnknown ||= answer.status === 0 || answer.status === 504;

@@ -39,9 +39,7 @@ def run_game(report_directory: Path, scenario: str, seed: int, *pytest_arguments
 @pytest.mark.parametrize("traffic_rate", TRAFFIC_RATES)
 def test_app_hostile_fails_only_the_defective_games(tmp_path: Path, name: str, seed: int, traffic_rate: int) -> None:
     arguments = ["card_game/test_house.py", f"--defect={name}"] if name in DEFECTS else [name]
-    # Only a setting proves a late bet. Its assumptions can only add findings for the correct game.
-    scenario = "card_game/scenario.toml" if name in ("card_game", "late_bet") else "app-hostile"
-    result = run_game(tmp_path, scenario, seed, *arguments, traffic_rate=traffic_rate)
+    result = run_game(tmp_path, "app-hostile", seed, *arguments, traffic_rate=traffic_rate)
     if name not in DEFECTS:
         assert result == PASSED
         return

@@ -20,8 +20,7 @@ TABLE_KEY = "<b>table</b>"
 
 
 def send_request(path: str, body: object = None, idempotency_key: str = "", timeout_s: float = 60) -> Any:
-    # Each bet has another body, and the header proves that equal ones are one write.
-    headers = {"Idempotency-Key": idempotency_key, "Wildgate-Operation": json.dumps(body)} if body else {}
+    headers = {"Idempotency-Key": idempotency_key} if body else {}
     request = urllib.request.Request(os.environ["WILDGATE_URL"] + path, body and json.dumps(body).encode(), headers)  # type: ignore[arg-type]
     with urllib.request.urlopen(request, timeout=timeout_s) as response:
         return json.load(response)

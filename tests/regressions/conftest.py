@@ -18,7 +18,6 @@ from harness.processes import BINARY, run_process
 def pytest_configure(config):
     config.addinivalue_line("markers", "needs(*names): the test needs these programs, and root if 'root' is listed")
     config.addinivalue_line("markers", "benchmark: the test asserts a throughput, and runs in the stage `benchmarks`")
-    config.addinivalue_line("markers", "assumptions: the scenario has every assumption that can prove a finding")
     config.addinivalue_line("markers", "open_bug(message): an assertion with this message is expected to fail")
 
 
@@ -67,18 +66,10 @@ def create_network(stack, tmp_path):
 
 
 @pytest.fixture
-def base_scenario(request):
-    """Precedes each scenario of the fixtures below."""
-    if not request.node.get_closest_marker("assumptions"):
-        return ""
-    return 'findings.assume = ["distinct_records", "no_heartbeats", "one_hand_per_key", "one_task_per_request"]\n'
-
-
-@pytest.fixture
-def start_network(create_network, base_scenario):
+def start_network(create_network):
     def start_network(scenario="", validator_count=4, **options):
         network = create_network(**options)
-        network.start_nodes(*network.write_scenario(f"validators = {validator_count}\n{base_scenario}{scenario}"))
+        network.start_nodes(*network.write_scenario(f"validators = {validator_count}\n{scenario}"))
         return network
 
     return start_network
@@ -100,10 +91,10 @@ def create_cluster(stack, tmp_path):
 
 
 @pytest.fixture
-def start_cluster(create_cluster, base_scenario):
+def start_cluster(create_cluster):
     def start_cluster(machine_count, scenario="", validator_count=16, has_namespaces=False):
         cluster = create_cluster(machine_count, has_namespaces)
-        cluster.init_network(f"validators = {validator_count}\n{base_scenario}{scenario}")
+        cluster.init_network(f"validators = {validator_count}\n{scenario}")
         cluster.start_machines(cluster.machines)
         cluster.wait_for_ready()
         return cluster
@@ -112,9 +103,9 @@ def start_cluster(create_cluster, base_scenario):
 
 
 @pytest.fixture
-def start_run(stack, tmp_path, base_scenario):
+def start_run(stack, tmp_path):
     def start_run(scenario="", options=("--fail-on-findings", "--fail-on-inconclusive")):
-        return AppRun(stack, tmp_path, base_scenario + scenario, options)
+        return AppRun(stack, tmp_path, scenario, options)
 
     return start_run
 

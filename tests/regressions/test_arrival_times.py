@@ -20,8 +20,6 @@ from harness.processes import send_signal
 from harness.records import BET, MAX_ARRIVAL_ERROR_S, build_draw
 from harness.verdicts import get_verdicts
 
-pytestmark = pytest.mark.assumptions
-
 # After a suspension, a gateway takes its input as possibly that old for up to 0.5 s.
 MAX_RECOVERY_S = 1
 

@@ -15,8 +15,6 @@ from harness.processes import send_signal
 from harness.records import BET, MAX_ARRIVAL_ERROR_S, build_draw
 from harness.verdicts import get_verdicts
 
-pytestmark = pytest.mark.assumptions
-
 
 def test_duplicate_write_is_proven_across_a_gateway_crash(run):
     run.lose_receipt()

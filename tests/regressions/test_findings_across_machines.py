@@ -11,8 +11,6 @@ from harness.conditions import require_setup, wait_until
 from harness.processes import send_signal
 from harness.records import BET, MAX_ARRIVAL_ERROR_S
 
-pytestmark = pytest.mark.assumptions
-
 
 @pytest.fixture
 def start_skewed_cluster(create_cluster, tmp_path):

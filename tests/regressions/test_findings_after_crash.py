@@ -11,8 +11,6 @@ from harness.processes import send_signal
 from harness.records import BET
 from harness.verdicts import get_verdicts
 
-pytestmark = pytest.mark.assumptions
-
 
 def wait_for_records(network, record_count, index):
     is_saved = wait_until(lambda: network.get_status(index=index)["record_count"] == record_count, 30)

@@ -4,14 +4,10 @@ import json
 import signal
 import time
 
-import pytest
-
 from harness.clocks import build_clock_environment, set_clock_offset
 from harness.conditions import require_setup, wait_until
 from harness.processes import send_signal
 from harness.verdicts import get_verdicts
-
-pytestmark = pytest.mark.assumptions
 
 
 def test_slow_inquiry_hides_abandoned_write_after_final_query(network):

@@ -11,8 +11,6 @@ from harness.processes import send_signal
 from harness.records import BET, HAND, build_bet, build_draw
 from harness.verdicts import get_verdicts
 
-pytestmark = pytest.mark.assumptions
-
 
 def assert_findings(run, expected_counts):
     assert get_verdicts(run.finish_run()) == expected_counts

@@ -18,8 +18,6 @@ from harness.connections import build_write_head, format_headers, parse_address,
 from harness.processes import send_signal
 from harness.records import BET, build_bet, build_draw
 
-pytestmark = pytest.mark.assumptions
-
 # hyper serves a request with the second one, and the plain decoder a small one without.
 HEADER_VARIANTS = ["", "Connection: close\r\n"]
 

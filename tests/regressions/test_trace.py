@@ -2,7 +2,6 @@
 
 import os
 import signal
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -11,7 +10,6 @@ from harness.conditions import require_setup
 from harness.connections import open_connection
 from harness.processes import send_signal
 from harness.records import BET
-from harness.verdicts import get_verdicts
 
 
 def list_exchanges(network):
@@ -144,25 +142,3 @@ def test_trace_limit_bounds_the_files_and_changes_no_finding(start_network):
     assert network.list_verdicts() == {"unverified_read": 1}
     network.stop_nodes()
     assert not (network.directory / "logs/trace").exists()
-
-
-def test_open_facts_of_correct_apps_are_suspected_by_default(run):
-    """Tasks with one key that give up, a lookup after another's equal bet, a heartbeat, and a next hand's bet."""
-    fault_id = run.inject_fault("refuse_write", retry_after="5s")
-    for delay_s in [0, 0.2] + [0] * 10:
-        time.sleep(delay_s)
-        require_setup(run.write_records(key="shared").status == 429, "the write was not refused")
-    run.end_fault(fault_id)
-    time.sleep(5)
-    run.save_records([BET | {"key": "lobby"}], "shared")
-    run.lose_receipt()
-    run.save_records(key="other player")
-    run.get_json("/v1/records?key=table")
-    run.lose_receipt([{"kind": "heartbeat", "key": "house", "data": 0}])
-    run.inject_fault("beacon_stall")
-    run.save_draw("spin", key="wheel")
-    time.sleep(2)
-    run.save_records([BET | {"key": "wheel"}])
-    names = ["retry_storm", "duplicate_write", "abandoned_write", "bet_after_draw"]
-    assert get_verdicts(run.finish_run()) == {f"suspected {name}": 1 for name in names}
-    assert run.process.returncode == 0

@@ -15,6 +15,6 @@ pub use crate::finding::{
     Finding, FindingGroup, FindingList, FindingName, MAX_FINDING_COUNT, escape_controls,
 };
 pub use crate::log_inspector::{LogInspector, LoggedDraw};
-pub use crate::settings::{Assumption, FindingSettings};
+pub use crate::settings::FindingSettings;
 pub use crate::summary::{MAX_TEXT_COUNT, convert_leaf_hash, summarize_records};
 pub use crate::trace_file::check_trace_file;

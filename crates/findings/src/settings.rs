@@ -8,7 +8,6 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::RawValue;
 use wildgate_payload::RecordFields;
 use wildgate_trace::{FORMAT_VERSION, Header, RecordSummary};
-use wildgate_types::names::Name;
 
 use crate::FindingName;
 
@@ -18,34 +17,10 @@ fn is_default_limit(limit: &ByteSize) -> bool {
     *limit == DEFAULT_TRACE_LIMIT
 }
 
-/// A fact about the app that its requests cannot show.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, JsonSchema, strum::Display, strum::VariantArray)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-pub enum Assumption {
-    /// Two writes never have equal records. It proves `duplicate_write`
-    DistinctRecords,
-    /// The app needs the outcome of every write whose kind is not ignored. It proves `abandoned_write`
-    NoHeartbeats,
-    /// A record key's bets and draws belong to one hand. It proves `bet_after_draw`
-    OneHandPerKey,
-    /// Tasks share no idempotency key, and send no equal requests on one connection. It proves `retry_storm`
-    OneTaskPerRequest,
-}
-
-impl<'de> Deserialize<'de> for Assumption {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Name::deserialize(deserializer).map(|name| name.0)
-    }
-}
-
 /// Adapts the findings to an app's records.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct FindingSettings {
-    /// Facts about the app that prove findings which would be only suspected
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub assume: Vec<Assumption>,
     /// The findings that are not reported
     pub ignore: Vec<FindingName>,
     /// The record kinds that give no finding, such as heartbeats
@@ -79,7 +54,6 @@ fn deserialize_pointers<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Ve
 impl Default for FindingSettings {
     fn default() -> Self {
         Self {
-            assume: Vec::new(),
             ignore: Vec::new(),
             ignore_kinds: Vec::new(),
             bet_kinds: vec!["bet".to_owned()],
@@ -92,10 +66,6 @@ impl Default for FindingSettings {
 impl FindingSettings {
     pub fn is_default(&self) -> bool {
         *self == Self::default()
-    }
-
-    pub(crate) fn is_assumed(&self, assumption: Assumption) -> bool {
-        self.assume.contains(&assumption)
     }
 
     pub(crate) fn is_ignored_kind(&self, kind: &str) -> bool {
@@ -111,7 +81,6 @@ impl FindingSettings {
         Header {
             format_version: FORMAT_VERSION,
             fault_limit,
-            assume: self.assume.iter().map(ToString::to_string).collect(),
             ignore: self.ignore.iter().map(ToString::to_string).collect(),
             ignore_kinds: self.ignore_kinds.clone(),
             bet_kinds: self.bet_kinds.clone(),

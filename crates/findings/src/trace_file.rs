@@ -12,10 +12,8 @@ const REORDER_WINDOW_US: u64 = 2_000_000;
 const ADVANCE_LINE_COUNT: usize = 100_000;
 
 fn parse_settings(header: &Header) -> Result<FindingSettings, String> {
-    let Header { assume, ignore, ignore_kinds, bet_kinds, scope, .. } = header;
-    let settings = serde_json::json!({
-        "assume": assume, "ignore": ignore, "ignore_kinds": ignore_kinds, "bet_kinds": bet_kinds, "scope": scope
-    });
+    let Header { ignore, ignore_kinds, bet_kinds, scope, .. } = header;
+    let settings = serde_json::json!({"ignore": ignore, "ignore_kinds": ignore_kinds, "bet_kinds": bet_kinds, "scope": scope});
     serde_json::from_value(settings).map_err(|error| error.to_string())
 }
 

@@ -129,8 +129,6 @@ pub struct Header {
     /// The most validators that can lie.
     pub fault_limit: u16,
     /// This and the following fields are the scenario's `[findings]`.
-    #[serde(default)]
-    pub assume: Vec<String>,
     pub ignore: Vec<String>,
     pub ignore_kinds: Vec<String>,
     pub bet_kinds: Vec<String>,

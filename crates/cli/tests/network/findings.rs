@@ -11,10 +11,6 @@ use crate::request_faults::{
     abandon_held_write, attempt_write, count_records, create_bet, create_draw, save_record,
 };
 
-/// A scenario's line with every assumption that can prove a finding.
-pub const ASSUMPTIONS: &str =
-    "findings.assume = ['distinct_records', 'no_heartbeats', 'one_hand_per_key', 'one_task_per_request']\n";
-
 /// `wildgate run` around a command that exits when its input is closed.
 pub struct Run {
     pub network: TestNetwork,
@@ -102,7 +98,7 @@ pub fn lose_write(network: &TestNetwork, idempotency_key: &str, record: &Value) 
 
 #[test]
 fn defective_app_gets_every_finding_in_every_report() {
-    let run = Run::start(TestNetwork::new(), ASSUMPTIONS, &["--fail-on-findings"]);
+    let run = Run::start(TestNetwork::new(), "", &["--fail-on-findings"]);
     let network = &run.network;
     lose_write(network, "first key", &create_bet("a", 1));
     save_record(network, "second key", &create_bet("a", 1));
@@ -154,14 +150,14 @@ fn defective_app_gets_every_finding_in_every_report() {
             json!([["repeated_draw_id", [3, 5], null], ["redraw", [3, 5], null]])
         );
     }
-    let resumed = Run::start(network, ASSUMPTIONS, &["--fail-on-findings"]).finish();
+    let resumed = Run::start(network, "", &["--fail-on-findings"]).finish();
     assert_eq!((resumed.exit_code, summarize_findings(&resumed.report)), (0, json!([])));
 }
 
 #[test]
 fn correct_app_gets_no_finding() {
-    let scenario = format!("{ASSUMPTIONS}gateways = 2");
-    let run = Run::start(TestNetwork::new(), &scenario, &["--fail-on-findings", "--fail-on-inconclusive"]);
+    let run =
+        Run::start(TestNetwork::new(), "gateways = 2", &["--fail-on-findings", "--fail-on-inconclusive"]);
     let (network, bet) = (&run.network, create_bet("a", 1));
     // Equal bets: one is retried across a crash, one is read back through another gateway, one by its label.
     lose_write(network, "retried", &bet);
@@ -311,8 +307,7 @@ fn exit_right_after_a_lost_receipt_does_not_pass_in_silence() {
 
 #[test]
 fn spectator_hides_no_duplicate_of_a_write_that_is_saved_late() {
-    let scenario = format!("{ASSUMPTIONS}faults = [{{type = 'save_late', count = 1, delay = '1h'}}]");
-    let run = Run::start(TestNetwork::new(), &scenario, &[]);
+    let run = Run::start(TestNetwork::new(), "faults = [{type = 'save_late', count = 1, delay = '1h'}]", &[]);
     assert_eq!(attempt_write(&run.network, "first key", &create_bet("a", 1)), 504);
     assert_eq!(run.network.get_json("/v1/records")["records"], json!([]));
     save_record(&run.network, "second key", &create_bet("a", 1));

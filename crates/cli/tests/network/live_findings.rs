@@ -6,7 +6,7 @@ use std::time::Duration;
 use reqwest::blocking::Response;
 use serde_json::{Value, json};
 
-use crate::findings::{ASSUMPTIONS, lose_write, summarize_findings, summarize_suspected, wait_for_outcome};
+use crate::findings::{lose_write, summarize_findings, summarize_suspected, wait_for_outcome};
 use crate::harness::*;
 use crate::request_faults::{attempt_write, create_bet, create_draw, post_record, save_record};
 
@@ -102,7 +102,7 @@ fn reads_through_a_trusting_gateway_leave_their_writes_suspected() {
 
 #[test]
 fn late_bet_is_found_at_once_on_a_resumed_network() {
-    let network = &TestNetwork::start_scenario(&format!("{ASSUMPTIONS}validators = 4"));
+    let network = &TestNetwork::start(&["--validators", "4"]);
     network.run_successfully(&["down"]);
     network.run_successfully(&["up", "--detach"]);
     network.start_fault(json!({"type": "withhold_round"}));
@@ -114,8 +114,8 @@ fn late_bet_is_found_at_once_on_a_resumed_network() {
 
 #[test]
 fn requests_to_another_gateway_count() {
-    let scenario = "validators = 4\ngateways = 3\nfaults = [{type = 'withhold_round'}]";
-    let network = &TestNetwork::start_scenario(&format!("{ASSUMPTIONS}{scenario}"));
+    let network =
+        &TestNetwork::start_scenario("validators = 4\ngateways = 3\nfaults = [{type = 'withhold_round'}]");
     let other_url = network.read_descriptor().gateways[2].url.clone();
     let save_elsewhere =
         |key, record| assert_eq!(post_record(&other_url, key, &record, TIMEOUT).unwrap().status(), 200);
@@ -133,7 +133,7 @@ fn requests_to_another_gateway_count() {
 
 #[test]
 fn loot_boxes_and_a_scheduled_lottery_give_no_finding() {
-    let network = &TestNetwork::start_scenario(&format!("{ASSUMPTIONS}validators = 4"));
+    let network = &TestNetwork::start(&["--validators", "4"]);
     let mut lottery = create_draw(network, "lottery", "weekly");
     lottery["draw"]["round"] = json!(lottery["draw"]["round"].as_u64().unwrap() + 1_000);
     save_record(network, "lottery", &lottery);
@@ -157,7 +157,7 @@ fn loot_boxes_and_a_scheduled_lottery_give_no_finding() {
 #[test]
 fn tight_loop_is_a_retry_storm_and_equal_requests_of_many_clients_are_not() {
     let scenario = "validators = 4\nfindings.ignore_kinds = ['heartbeat']";
-    let network = &TestNetwork::start_scenario(&format!("{ASSUMPTIONS}{scenario}"));
+    let network = &TestNetwork::start_scenario(scenario);
     network.start_fault(json!({"type": "refuse_write", "retry_after": "60s"}));
     network.start_fault(json!({"type": "refuse_read", "retry_after": "60s"}));
     let url = network.read_descriptor().gateway_url;

@@ -1,6 +1,6 @@
 //! `bet_after_draw`: a bet's first attempt arrived after a draw on its scope was saved (if scheduled, due) and before
 //! it was ready. It is suspected if its arrival is too uncertain, if it may be the retry of another attempt, or if it
-//! may belong to another hand, which only a setting rules out.
+//! may belong to another hand.
 
 use wildgate_trace::GapCause;
 
@@ -10,7 +10,7 @@ use super::context::{Context, GAP_BACKOFF_US};
 use super::exchange::Exchange;
 use super::report::{OpenFact, Report};
 use super::saved_draw::{LoggedRecord, SavedDraw};
-use crate::{Assumption, FindingName};
+use crate::FindingName;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Timing {
@@ -105,14 +105,12 @@ impl Bet {
     }
 
     /// `None` if it is timely.
-    fn judge_bet(&self, draw: &SavedDraw, context: &Context) -> Option<OpenFact> {
+    fn judge_bet(&self, draw: &SavedDraw, has_other_draw: bool, context: &Context) -> Option<OpenFact> {
         let timing = self.judge_timing(draw);
         let start_us = self.first.arrival.earliest_us.saturating_sub(GAP_BACKOFF_US);
         let end_us = draw.closing_time.latest_us.saturating_add(ARRIVAL_TOLERANCE_US);
         let may_hide_attempt =
             context.list_gaps(start_us..end_us).any(|gap| gap.cause != GapCause::Pause || gap.is_open());
-        let is_one_hand =
-            !context.settings.scope.is_empty() || context.settings.is_assumed(Assumption::OneHandPerKey);
         Some(match timing {
             Timing::Timely => return None,
             Timing::Uncertain if judge_attempt(self.first, draw) == timing => {
@@ -122,18 +120,19 @@ impl Bet {
             Timing::Late if may_hide_attempt => {
                 Some("whether an earlier attempt found a gateway down, or was never read")
             }
-            Timing::Late if !is_one_hand => Some(
-                "whether the bet and the draw belong to one hand (set scope, or assume one_hand_per_key)",
+            Timing::Late if context.settings.scope.is_empty() && has_other_draw => Some(
+                "whether the bet and the draw belong to one hand, since their key may have several and no scope is set",
             ),
             Timing::Late => None,
         })
     }
 }
 
-/// One finding has all proven bets on `draw` or, without one, all suspected ones.
-pub(super) fn report_late_bets(draw: &SavedDraw, report: &mut Report) {
-    let mut bets =
-        Vec::from_iter(draw.bets.iter().filter_map(|bet| Some((bet.judge_bet(draw, report.context)?, bet))));
+/// One finding has all proven bets on `draw` or, without one, all suspected ones. `has_other_draw` refers to its scope.
+pub(super) fn report_late_bets(draw: &SavedDraw, has_other_draw: bool, report: &mut Report) {
+    let mut bets = Vec::from_iter(
+        draw.bets.iter().filter_map(|bet| Some((bet.judge_bet(draw, has_other_draw, report.context)?, bet))),
+    );
     bets.sort_by_key(|(open_fact, bet)| (open_fact.is_some(), bet.record.position));
     let Some(&(open_fact, first)) = bets.first() else { return };
     bets.retain(|(other, _)| other.is_some() == open_fact.is_some());

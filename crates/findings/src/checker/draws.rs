@@ -59,6 +59,14 @@ impl ScopeDraws {
     }
 }
 
+/// What outlasts the draws of a scope.
+#[derive(Default)]
+struct ScopeHistory {
+    draw_count: u64,
+    /// The latest time at which a draw that has expired became ready.
+    expired_ready_us: u64,
+}
+
 #[derive(Default)]
 pub(super) struct DrawTable {
     draws: BTreeMap<u64, SavedDraw>,
@@ -68,9 +76,8 @@ pub(super) struct DrawTable {
     /// By scope: the key in `packs`.
     packed_scopes: HashMap<u64, u64>,
     unlocated: HashMap<u64, UnlocatedDraws>,
-    /// By scope: the latest time at which a draw that has expired became ready.
-    expired_ready_times_us: HashMap<u64, u64>,
-    /// The bets that may precede that time.
+    histories: HashMap<u64, ScopeHistory>,
+    /// The bets that may precede the `expired_ready_us` of their scope.
     old_bets: Vec<Bet>,
     /// The keys in `draws` and `packs`.
     pending_by_round: HashMap<u64, Vec<u64>>,
@@ -228,7 +235,7 @@ impl DrawTable {
                 self.unpack_scope(scope);
                 if self.scopes.contains_key(&scope)
                     || self.unlocated.contains_key(&scope)
-                    || self.expired_ready_times_us.contains_key(&scope)
+                    || self.histories.contains_key(&scope)
                 {
                     self.add_bet(scope, Bet::new(create_record(), saved, attempts));
                 }
@@ -285,6 +292,7 @@ impl DrawTable {
         let key = (*pack_key)?;
         self.packs.get_mut(&key)?.push_draw(position, scope, summary);
         self.packed_scopes.insert(scope, key);
+        self.histories.entry(scope).or_default().draw_count += 1;
         Some(())
     }
 
@@ -292,10 +300,11 @@ impl DrawTable {
         let (scope, time_us) = (self.scopes.get(&id), bet.get_earliest_time());
         let positions = scope.iter().flat_map(|scope| scope.list_positions(time_us));
         let position = bet.select_draw(positions.filter_map(|position| self.draws.get(&position)));
-        let is_old = |ready_us: &u64| time_us.saturating_add(ARRIVAL_TOLERANCE_US) < *ready_us;
+        let is_old =
+            |history: &ScopeHistory| time_us.saturating_add(ARRIVAL_TOLERANCE_US) < history.expired_ready_us;
         if let Some(draw) = position.and_then(|position| self.draws.get_mut(&position)) {
             draw.bets.push(bet);
-        } else if self.expired_ready_times_us.get(&id).is_some_and(is_old) {
+        } else if self.histories.get(&id).is_some_and(is_old) {
             self.old_bets.push(bet);
         } else if let Some(unlocated) = self.unlocated.get_mut(&id) {
             unlocated.bets.push(bet);
@@ -321,6 +330,7 @@ impl DrawTable {
         let mut draw = SavedDraw::new(record.clone(), commit_time, saved.receipt_delay_ms, is_scheduled);
         if let Some(id) = identify_scope(summary) {
             self.unpack_scope(id);
+            self.histories.entry(id).or_default().draw_count += 1;
             let scope = self.scopes.entry(id).or_default();
             let arrivals = earlier_writes.iter().map(|write| write.first.arrival.earliest_us);
             let earliest_us = arrivals.fold(first_attempt.arrival.earliest_us, u64::min);
@@ -454,8 +464,8 @@ impl DrawTable {
         for (_, pack) in self.packs.extract_if(.., |_, pack| is_expired(pack) && !pack.may_be_abandoned()) {
             for (_, scope) in pack.members {
                 self.packed_scopes.remove(&scope);
-                self.expired_ready_times_us
-                    .extend(pack.readiness.map(|readiness| (scope, readiness.time.latest_us)));
+                self.histories.entry(scope).or_default().expired_ready_us =
+                    pack.readiness.map_or(0, |readiness| readiness.time.latest_us);
             }
         }
         let abandoned = self.packs.iter().filter(|(_, pack)| is_expired(pack));
@@ -471,7 +481,7 @@ impl DrawTable {
         });
         self.scopes.retain(|id, scope| {
             while let Some((ready_us, _)) = scope.ready.pop_front_if(|(ready_us, _)| *ready_us < start_us) {
-                self.expired_ready_times_us.insert(*id, ready_us);
+                self.histories.entry(*id).or_default().expired_ready_us = ready_us;
             }
             !(scope.pending.is_empty() && scope.ready.is_empty())
         });
@@ -520,7 +530,13 @@ impl DrawTable {
                     self.draws.get(&successor.record.position).is_some_and(|draw| draw.waits.has_outcome);
                 Some((draw.judge_redraw(successor, has_outcome, report)?, successor))
             });
-            report_late_bets(draw, report);
+            if !draw.bets.is_empty() {
+                let history =
+                    identify_scope(draw.record.get_summary()).and_then(|id| self.histories.get(&id));
+                // A proven redraw belongs to the same hand.
+                let own_count = 1 + u64::from(matches!(redraw, Some((None, _))));
+                report_late_bets(draw, history.is_some_and(|history| history.draw_count > own_count), report);
+            }
             if draw.successor.is_none() {
                 draw.report_abandonment(report);
             }

@@ -1,10 +1,10 @@
 //! What the app did about a saved write whose receipt it never got.
 //!
 //! `duplicate_write`: within 60 s of an unknown outcome, the app saved the same records again as another write. It is
-//! suspected if a page served the first copy in between, or if the copy may be another write of a correct app.
+//! suspected if a page served the first copy in between, or if the app repeats those records anyway.
 //!
 //! `abandoned_write`: the app never got a saved write's receipt. It is suspected while the app may still retry, if a
-//! read that may be the writer's has served it, and if it may be a heartbeat.
+//! read that may be the writer's has served it, and if other records may replace it, as heartbeats do.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -17,8 +17,8 @@ use super::context::Context;
 use super::exchange::{Bounds, End, Exchange, Read, Route};
 use super::recent_records::{RecentRecords, SavedRecord};
 use super::report::{Description, MISSING_ENTRIES, OpenFact, Report};
-use super::{ARRIVAL_TOLERANCE_US, MILLISECOND_US, RETRY_PERIOD_US, SECOND_US};
-use crate::{Assumption, Finding, FindingName};
+use super::{ARRIVAL_TOLERANCE_US, MILLISECOND_US, RETRY_PERIOD_US, SECOND_US, hash_value};
+use crate::{Finding, FindingName};
 
 /// The app may still retry for this long after an attempt, or for three times its longest pause between attempts.
 const MIN_RETRY_WAIT_US: u64 = 1_200 * MILLISECOND_US;
@@ -43,6 +43,10 @@ struct LostWrite {
     copy_request: Option<Arc<Exchange>>,
     /// `copy_request` has this write's `Wildgate-Operation`.
     is_operation_repeated: bool,
+    /// The app saves one of the records at other times too, as it does a heartbeat.
+    is_recurring: bool,
+    /// Those of its records' series in which no other write has a different record.
+    unreplaced_series: BTreeSet<Option<Fingerprint>>,
     /// The first page, draw or proof that may be the writer's, and then any such read or stream.
     lookup: Option<(u64, Arc<Exchange>)>,
     is_read: bool,
@@ -57,7 +61,7 @@ struct LostWrite {
 #[derive(Default)]
 pub(super) struct LostWrites {
     writes: HashMap<u64, LostWrite>,
-    /// The ids of `writes` that may still get a copy, by their records' hashes and by their operation.
+    /// The ids of `writes` that may still get a copy, by their records' hashes and series, and by their operation.
     ids_by_hash: HashMap<Fingerprint, BTreeSet<u64>>,
     ids_by_operation: HashMap<SmolStr, u64>,
     ids_by_position: BTreeMap<u64, u64>,
@@ -65,6 +69,12 @@ pub(super) struct LostWrites {
     reads: VecDeque<Read>,
     read_start_us: u64,
     recent_records: RecentRecords,
+}
+
+/// A record may replace the others with its kind and key. `None` for a bet or a draw, each of which counts.
+fn identify_series(record: &RecordSummary, context: &Context) -> Option<Fingerprint> {
+    (record.draw.is_none() && !context.settings.is_bet(record))
+        .then(|| hash_value((&record.kind, &record.key)).into())
 }
 
 impl LostWrites {
@@ -104,10 +114,13 @@ impl LostWrites {
     }
 
     fn add_loss(&mut self, exchange: &Arc<Exchange>, end: &End, write: &Write, context: &Context) {
-        let mut indexes = HashMap::<_, Vec<_>>::default();
+        let (mut indexes, mut unreplaced_series) = (HashMap::<_, Vec<_>>::default(), BTreeSet::new());
         for (index, record) in exchange.list_records().iter().enumerate() {
             if !context.settings.is_ignored_kind(&record.kind) {
                 indexes.entry(record.hash).or_default().push(index);
+                unreplaced_series.insert(
+                    identify_series(record, context).filter(|_| exchange.request.operation.is_none()),
+                );
             }
         }
         if indexes.is_empty() {
@@ -126,6 +139,8 @@ impl LostWrites {
             copies: BTreeMap::new(),
             copy_request: None,
             is_operation_repeated: false,
+            is_recurring: false,
+            unreplaced_series,
             lookup: None,
             is_read: false,
             is_resolved: false,
@@ -134,10 +149,25 @@ impl LostWrites {
             last_attempt: (exchange.node, end.time_us),
             longest_pause_us: 0,
         };
-        for hash in Vec::from_iter(lost.indexes.keys().copied()) {
+        let is_lost = |id| id == exchange.write_id || self.writes.contains_key(&id);
+        let mut find_records = |hash| {
+            self.recent_records
+                .find_records(hash, context.pause_start_us.is_some(), is_lost)
+                .into_iter()
+                .flatten()
+        };
+        lost.unreplaced_series.retain(|series| {
+            let mut records = series.iter().flat_map(|series| find_records(*series));
+            !records.any(|record| record.is_recurring || !lost.indexes.contains_key(&record.hash))
+        });
+        for hash in lost.list_hashes() {
             self.ids_by_hash.entry(hash).or_default().insert(exchange.write_id);
-            let records = self.recent_records.find_records(hash, context.pause_start_us.is_some());
-            records.into_iter().flatten().for_each(|record| _ = lost.add_equal_record(record));
+        }
+        for hash in Vec::from_iter(lost.indexes.keys().copied()) {
+            for record in find_records(hash) {
+                let is_earlier = !lost.add_equal_record(record) && lost.may_be_copy(&record);
+                lost.is_recurring |= is_earlier && (record.is_recurring || !is_lost(record.write_id));
+            }
         }
         self.ids_by_operation
             .extend(exchange.request.operation.clone().map(|operation| (operation, exchange.write_id)));
@@ -147,7 +177,7 @@ impl LostWrites {
     fn remove_write(&mut self, id: u64) {
         let Some(lost) = self.writes.remove(&id) else { return };
         lost.receipt.map(|receipt| self.ids_by_position.remove(&receipt.first_position));
-        for hash in lost.indexes.into_keys() {
+        for hash in lost.list_hashes() {
             if self.ids_by_hash.get_mut(&hash).is_some_and(|ids| ids.remove(&id) && ids.is_empty()) {
                 self.ids_by_hash.remove(&hash);
             }
@@ -181,12 +211,14 @@ impl LostWrites {
         let (exchange, operation) = (saved.exchange, saved.exchange.request.operation.as_ref());
         let create_record = |position, record: &RecordSummary| SavedRecord {
             hash: record.hash,
+            series: identify_series(record, context),
             position,
             height: saved.receipt.height,
             write_id: exchange.write_id,
             arrival: saved.write.first.arrival,
             saved_us: saved.time.earliest_us,
             has_operation: operation.is_some(),
+            is_recurring: false,
         };
         let id = operation.and_then(|operation| self.ids_by_operation.get(operation));
         if let Some(lost) = id.filter(|id| **id != exchange.write_id).and_then(|id| self.writes.get_mut(id))
@@ -202,14 +234,27 @@ impl LostWrites {
         for (_, position, record) in saved.list_records() {
             let record = create_record(position, record);
             self.recent_records.add_record(record, has_pause);
+            if let Some(ids) = record.series.and_then(|series| self.ids_by_hash.get_mut(&series)) {
+                ids.retain(|id| {
+                    self.writes.get_mut(id).is_some_and(|lost| {
+                        lost.indexes.contains_key(&record.hash)
+                            || !lost.unreplaced_series.remove(&record.series)
+                    })
+                });
+            }
             let Some(ids) = self.ids_by_hash.get_mut(&record.hash) else { continue };
+            let [_, Some(record)] =
+                self.recent_records.find_records(record.hash, has_pause, |id| self.writes.contains_key(&id))
+            else {
+                continue;
+            };
             // A write that no further record can change leaves the index, so frequent equal records do not visit it.
             ids.retain(|id| {
                 self.writes.get_mut(id).filter(|lost| !lost.is_expired(record.arrival)).is_some_and(|lost| {
                     if lost.add_equal_record(record) {
                         lost.copy_request.get_or_insert_with(|| exchange.clone());
                     }
-                    lost.copies.len() < lost.count_records()
+                    !lost.is_recurring || lost.copies.len() < lost.count_records()
                 })
             });
         }
@@ -244,6 +289,10 @@ impl LostWrites {
 }
 
 impl LostWrite {
+    fn list_hashes(&self) -> impl Iterator<Item = Fingerprint> {
+        self.indexes.keys().chain(self.unreplaced_series.iter().flatten()).copied()
+    }
+
     fn count_records(&self) -> usize {
         self.indexes.values().map(Vec::len).sum()
     }
@@ -261,14 +310,18 @@ impl LostWrite {
         self.open_count == 0 && arrival.earliest_us > self.last_attempt.1.saturating_add(RETRY_PERIOD_US)
     }
 
-    /// Returns whether `record` is a copy. `add_saved_records` handles a write with the same operation.
-    fn add_equal_record(&mut self, record: SavedRecord) -> bool {
+    /// `add_saved_records` handles a write with the same operation.
+    fn may_be_copy(&self, record: &SavedRecord) -> bool {
         let attempt = &self.attempts[0];
-        if record.write_id == attempt.write_id
-            || (record.has_operation && attempt.request.operation.is_some())
-        {
+        record.write_id != attempt.write_id && !(record.has_operation && attempt.request.operation.is_some())
+    }
+
+    /// Returns whether `record` is a copy.
+    fn add_equal_record(&mut self, record: SavedRecord) -> bool {
+        if !self.may_be_copy(&record) {
             return false;
         }
+        self.is_recurring |= record.is_recurring;
         let is_later = record.arrival.latest_us >= self.loss_time.earliest_us;
         let index =
             self.indexes[&record.hash].iter().find(|index| is_later && !self.copies.contains_key(index));
@@ -330,21 +383,7 @@ impl LostWrite {
         }
     }
 
-    /// Whether a correct app may not need the write's outcome.
-    fn may_be_heartbeat(&self, context: &Context) -> bool {
-        !context.settings.is_assumed(Assumption::NoHeartbeats)
-            && self.attempts[0].request.operation.is_none()
-            && !self
-                .list_records()
-                .any(|(_, record)| record.draw.is_some() || context.settings.is_bet(record))
-    }
-
-    fn judge_copies(&self, context: &Context) -> OpenFact {
-        // Two draws never have one id.
-        let is_distinct = context.settings.is_assumed(Assumption::DistinctRecords)
-            || self.list_records().any(|(_, record)| record.draw.is_some());
-        // Otherwise the app has a defect even if the copy is another write, since it has abandoned this one.
-        let may_need_no_retry = self.is_read || self.may_be_heartbeat(context) || self.is_cancelled(context);
+    fn judge_copies(&self) -> OpenFact {
         let is_concurrent = |copy: &SavedRecord| {
             // A gateway may read a disconnect just after the next request, but before that is saved.
             let time_us = if self.get_first_end().is_crash { copy.arrival.latest_us } else { copy.saved_us };
@@ -352,12 +391,10 @@ impl LostWrite {
                 < self.loss_time.latest_us
         };
         let last_arrival_us = self.copies.values().map(|copy| copy.arrival.latest_us).max().unwrap_or(0);
-        if self.lookup.as_ref().is_some_and(|(time_us, _)| *time_us < last_arrival_us) {
+        if self.is_recurring {
+            Some("whether the equal records are a retry, since the app saves them at other times too")
+        } else if self.lookup.as_ref().is_some_and(|(time_us, _)| *time_us < last_arrival_us) {
             Some("whether the writer sent the read that served the first records in between")
-        } else if may_need_no_retry && !is_distinct {
-            Some(
-                "whether the equal records are a retry (send Wildgate-Operation, or assume distinct_records)",
-            )
         } else {
             self.copies
                 .values()
@@ -407,17 +444,17 @@ impl LostWrite {
             }
         }
         let open_fact = self.find_open_fact(context);
-        let may_be_heartbeat = self.may_be_heartbeat(context);
+        let is_replaceable = self.is_recurring || self.unreplaced_series.is_empty();
         if is_duplicated {
             // The copy has replaced the write unless an attempt follows it.
             let is_replaced =
                 self.open_count == 0 && self.copies.values().all(|copy| copy.arrival.latest_us >= end_us);
             let is_settled = is_replaced && (report.is_final || attempt.get_idempotency_key().is_none());
-            let copy_fact = open_fact.or(self.judge_copies(context)).or(retry_fact.filter(|_| !is_settled));
+            let copy_fact = open_fact.or(self.judge_copies()).or(retry_fact.filter(|_| !is_settled));
             add_finding(report, FindingName::DuplicateWrite, copy_fact);
             if copy_fact.is_none()
                 || self.is_read
-                || may_be_heartbeat
+                || is_replaceable
                 || open_fact.or(retry_fact).is_some()
                 || self.is_cancelled(context)
             {
@@ -425,12 +462,12 @@ impl LostWrite {
             }
         }
         let read_fact = self.is_read.then_some("whether the writer sent a read that served its records");
-        let heartbeat_fact = may_be_heartbeat
-            .then_some("whether the app needs this write (send Wildgate-Operation, or assume no_heartbeats)");
+        let recurrence_fact = is_replaceable
+            .then_some("whether the app needs this write, since it saves such records at other times too");
         add_finding(
             report,
             FindingName::AbandonedWrite,
-            open_fact.or(read_fact).or(heartbeat_fact).or(retry_fact),
+            open_fact.or(read_fact).or(recurrence_fact).or(retry_fact),
         );
     }
 

@@ -1,5 +1,5 @@
-//! The records that were saved lately. A write's loss may be recorded after its copy. Most runs have no loss, so
-//! records are indexed only on demand.
+//! The records that were saved lately. A write's loss may be recorded after its copy, and an earlier equal record shows
+//! that the app repeats it anyway. Most runs have no loss, so records are indexed only on demand.
 
 use std::collections::VecDeque;
 
@@ -10,11 +10,13 @@ use super::exchange::Bounds;
 use super::{RETRY_PERIOD_US, SECOND_US};
 
 /// Records are kept for `RETRY_PERIOD_US`. Beyond this many, they are kept for a second or through a gateway's pause.
-const MIN_RECORD_COUNT: usize = 1 << 13;
+const MIN_RECORD_COUNT: usize = 1 << 16;
 
 #[derive(Clone, Copy)]
 pub(super) struct SavedRecord {
     pub hash: Fingerprint,
+    /// See `identify_series`.
+    pub series: Option<Fingerprint>,
     pub position: u64,
     pub height: u64,
     pub write_id: u64,
@@ -23,6 +25,9 @@ pub(super) struct SavedRecord {
     pub saved_us: u64,
     /// Its write has a `Wildgate-Operation`.
     pub has_operation: bool,
+    /// It follows an equal record whose write had its receipt, which a retry does not. It is set by indexing.
+    /// Under `series`, it means that two writes have had different records.
+    pub is_recurring: bool,
 }
 
 #[derive(Default)]
@@ -47,9 +52,15 @@ impl RecentRecords {
         self.unindexed.push_back(record);
     }
 
-    /// The last two records with `hash`, in order.
-    pub fn find_records(&mut self, hash: Fingerprint, has_pause: bool) -> [Option<SavedRecord>; 2] {
-        for record in self.unindexed.drain(..) {
+    /// The last two records with `hash`, or the last of that series, in order.
+    /// `is_lost` tells whether the write with an id lacks its receipt.
+    pub fn find_records(
+        &mut self,
+        hash: Fingerprint,
+        has_pause: bool,
+        is_lost: impl Fn(u64) -> bool,
+    ) -> [Option<SavedRecord>; 2] {
+        for mut record in self.unindexed.drain(..) {
             if is_expired(
                 record.saved_us.saturating_sub(self.generation_start_us),
                 self.generations[0].len(),
@@ -59,9 +70,21 @@ impl RecentRecords {
                 self.generations.swap(0, 1);
                 self.generations[0].clear();
             }
+            let previous = self.generations.iter().find_map(|records| records.get(&record.hash)).copied();
+            record.is_recurring = previous.is_some_and(|previous| {
+                previous.write_id != record.write_id && (previous.is_recurring || !is_lost(previous.write_id))
+            });
+            self.generations[0].insert(record.hash, record);
             // A lost write's own record must not hide an earlier one.
-            let previous = self.generations[0].insert(record.hash, record);
             self.generations[1].extend(previous.map(|previous| (record.hash, previous)));
+            if let Some(series) = record.series {
+                let previous = self.generations.iter().find_map(|records| records.get(&series));
+                record.is_recurring = previous.is_some_and(|previous| {
+                    previous.is_recurring
+                        || (previous.write_id != record.write_id && previous.hash != record.hash)
+                });
+                self.generations[0].insert(series, record);
+            }
         }
         [1, 0].map(|index| self.generations[index].get(&hash).copied())
     }

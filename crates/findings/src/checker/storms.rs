@@ -1,17 +1,17 @@
 //! `retry_storm`: the app repeated a refused request within its `Retry-After`, 8 times with one idempotency key or 50
-//! times on one connection. It is suspected if separate tasks that wait could have sent those requests: unless they
-//! have one `Wildgate-Operation` or `one_task_per_request` is assumed, and also if several then succeed, or if none does.
+//! times on one connection. It is suspected if separate tasks that wait could have sent those requests: if several
+//! then succeed, or if none does.
 
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use wildgate_trace::{Delivery, Node, SmolStr};
+use wildgate_trace::{Delivery, Node};
 
 use super::exchange::{End, Exchange};
 use super::hash_value;
 use super::report::{Description, MISSING_ENTRIES, OpenFact, Report};
 use super::{MILLISECOND_US, SECOND_US};
-use crate::{Assumption, FindingName};
+use crate::FindingName;
 
 /// Of one idempotency key. A backoff that doubles from 10 ms and ignores `Retry-After` stays below it in one second.
 const KEY_REPEAT_COUNT: u32 = 8;
@@ -31,8 +31,6 @@ const RETRY_MARGIN_US: u64 = 2 * SECOND_US;
 /// The refusals of one request, as long as each arrives within the `Retry-After` of the one before.
 struct Sequence {
     connection: u64,
-    /// The `Wildgate-Operation`, if all have the same.
-    operation: Option<SmolStr>,
     /// The current period starts with a refusal, and ends with its `Retry-After`. A task that waits sends once in it.
     period_start_us: u64,
     period_end_us: u64,
@@ -48,7 +46,6 @@ struct Sequence {
 struct Storm {
     /// The refused repeat that completed it.
     exchange: Arc<Exchange>,
-    has_one_operation: bool,
     max_period_repeat_count: u32,
     repeat_count: u32,
     /// Of the last `Retry-After`.
@@ -109,7 +106,6 @@ impl StormTable {
         let Some(sequence) = self.sequences.get_mut(&id).filter(|sequence| time_us < sequence.end_us) else {
             let sequence = Sequence {
                 connection,
-                operation: exchange.request.operation.clone(),
                 period_start_us: time_us,
                 period_end_us: end_us,
                 period_repeat_count: 0,
@@ -123,7 +119,6 @@ impl StormTable {
             return;
         };
         sequence.end_us = end_us;
-        sequence.operation.take_if(|operation| exchange.request.operation.as_ref() != Some(operation));
         if time_us >= sequence.period_end_us {
             (sequence.connection, sequence.period_repeat_count) = (connection, 0);
             (sequence.period_start_us, sequence.period_end_us) = (time_us, end_us);
@@ -147,7 +142,6 @@ impl StormTable {
             self.indexes.entry(content_hash).or_default().push(self.storms.len());
             self.storms.push(Storm {
                 exchange: exchange.clone(),
-                has_one_operation: false,
                 max_period_repeat_count: 0,
                 repeat_count: 0,
                 end_us,
@@ -155,7 +149,6 @@ impl StormTable {
             });
         }
         if let Some(storm) = sequence.storm_index.map(|index| &mut self.storms[index]) {
-            storm.has_one_operation = sequence.operation.is_some();
             storm.max_period_repeat_count = sequence.max_period_repeat_count;
             (storm.repeat_count, storm.end_us) = (sequence.repeat_count, end_us);
         }
@@ -235,16 +228,8 @@ impl Storm {
             || self.answer_count >= task_answer_count
             || ((self.answer_count == 0 || may_be_waiting) && task_count <= MAX_TASK_FACTOR * limit);
         let times_us = self.exchange.time_us..self.compute_answer_deadline();
-        if may_be_tasks {
-            Some("whether the attempts are those of one loop, or of separate tasks that each wait")
-        } else if !self.has_one_operation
-            && !report.context.settings.is_assumed(Assumption::OneTaskPerRequest)
-        {
-            Some(
-                "whether one task sent the attempts (send Wildgate-Operation, or assume one_task_per_request)",
-            )
-        } else {
-            report.context.may_lack_entries(times_us).then_some(MISSING_ENTRIES)
-        }
+        (may_be_tasks
+            .then_some("whether the attempts are those of one loop, or of separate tasks that each wait"))
+        .or_else(|| report.context.may_lack_entries(times_us).then_some(MISSING_ENTRIES))
     }
 }

@@ -435,26 +435,12 @@ fn fault_provokes_a_late_bet_only_if_it_kept_the_draw_pending() {
 }
 
 #[test]
-fn bet_on_another_hand_of_one_key_is_only_suspected_without_a_scope() {
-    for (scope, expected) in [(json!(null), Some(Suspected)), (json!("/hand"), None)] {
+fn bet_belongs_to_the_only_draw_of_its_key_unless_a_scope_separates_them() {
+    for (scope, expected) in [(json!(null), Some(Proven)), (json!("/hand"), None)] {
         let mut trace = Trace::with_settings(json!({"scope": scope}));
         trace.save_record(change_field(create_draw("a", 2), "/data", json!({"hand": 1})));
         trace.save_record(create_bet("t", json!({"hand": 2})));
         assert_eq!(trace.exit_app(), list_late_bet(expected));
-    }
-}
-
-#[test]
-fn bet_after_the_only_draw_of_its_key_is_proven_only_by_a_setting() {
-    for (settings, level) in [
-        (json!({}), Suspected),
-        (json!({"assume": ["one_hand_per_key"]}), Proven),
-        (json!({"scope": "/hand"}), Proven),
-    ] {
-        let mut trace = Trace::with_settings(settings);
-        trace.save_record(create_draw("a", 2));
-        trace.save_record(create_bet("t", 1));
-        assert_eq!(trace.exit_app(), list_late_bet(Some(level)));
     }
 }
 

@@ -269,9 +269,7 @@ fn settings_narrow_the_findings() {
                 .map(|(_, name, positions)| (name, positions)),
         )
     };
-    assert_eq!(list_findings(json!({})), [(Redraw, vec![0, 4])]);
-    let expected = [(Redraw, vec![0, 4]), (BetAfterDraw, vec![0, 1, 2, 3])];
-    assert_eq!(list_findings(json!({"assume": ["one_hand_per_key"]})), expected);
+    assert_eq!(list_findings(json!({})), [(Redraw, vec![0, 4]), (BetAfterDraw, vec![0, 1, 2, 3])]);
     assert_eq!(list_findings(json!({"scope": "/hand"})), [(BetAfterDraw, vec![0, 1])]);
     assert_eq!(list_findings(json!({"scope": ["/hand", "/game/id"]})), [(BetAfterDraw, vec![0, 1, 3])]);
     assert_eq!(list_findings(json!({"scope": null, "ignore_kinds": ["bet"]})), [(Redraw, vec![0, 4])]);

@@ -47,19 +47,6 @@ fn file_is_checked_with_its_own_settings_or_with_others() {
 }
 
 #[test]
-fn file_keeps_the_assumptions_of_its_recording() {
-    let mut trace = Trace::new();
-    trace.save_record(create_draw("a", 2));
-    trace.save_record(create_bet("t", 1));
-    for (settings, level) in [(None, Proven), (Some(json!({})), Suspected)] {
-        assert_eq!(
-            check_text(&encode_file(&trace, false), settings),
-            Ok(vec![(level, BetAfterDraw, vec![0, 1])])
-        );
-    }
-}
-
-#[test]
 fn truncated_file_is_inconclusive() {
     let text = encode_file(&create_late_wager(), true);
     assert_eq!(check_trace_file(text.as_bytes(), None, None).unwrap().unchecked_request_count, 1);

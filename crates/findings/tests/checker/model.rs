@@ -8,7 +8,7 @@ use std::ops::Range;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wildgate_findings::FindingName::{self, *};
-use wildgate_findings::{Assumption, Checker, FindingList, FindingSettings};
+use wildgate_findings::{Checker, FindingList, FindingSettings};
 use wildgate_trace::*;
 
 use crate::trace::START_US;
@@ -355,10 +355,9 @@ impl Model {
     }
 }
 
-/// The model's apps have equal records, but meet the other assumptions.
+/// A scope declares that a bet belongs to the pending draw on its key.
 fn create_checker() -> Checker {
-    let assume = vec![Assumption::NoHeartbeats, Assumption::OneHandPerKey, Assumption::OneTaskPerRequest];
-    Checker::new(FindingSettings { assume, ..FindingSettings::default() }, 1)
+    Checker::new(FindingSettings { scope: vec!["/hand".into()], ..FindingSettings::default() }, 1)
 }
 
 fn check_trace(entries: &[Entry]) -> FindingList {

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use serde_json::json;
 use wildgate_findings::FindingName::RetryStorm;
 use wildgate_trace::*;
 
@@ -86,30 +85,6 @@ fn waiting_tasks_are_never_proven_whether_they_succeed_or_give_up() {
                 "task_count={task_count} {is_write} {end_ms}"
             );
             assert!(findings.is_empty() || task_count > if is_write { 1 } else { 25 });
-        }
-    }
-}
-
-#[test]
-fn tasks_that_give_up_are_only_suspected_unless_an_operation_or_a_setting_names_one_task() {
-    for (operations, assume, level) in [
-        ([None, None], json!([]), Suspected),
-        ([Some("first"), Some("second")], json!([]), Suspected),
-        ([Some("first"), None], json!([]), Suspected),
-        ([Some("first"), Some("first")], json!([]), Proven),
-        ([None, None], json!(["one_task_per_request"]), Proven),
-    ] {
-        for is_write in [true, false] {
-            let mut trace = Trace::with_settings(json!({"assume": assume}));
-            for operation in operations.into_iter().cycle().take(60) {
-                trace.operation = operation;
-                let sent = send_attempt(&mut trace, is_write);
-                trace.refuse_request(sent, 1);
-            }
-            trace.advance_time(1_000);
-            let sent = send_attempt(&mut trace, is_write);
-            trace.answer_request(sent, None);
-            assert_eq!(trace.finish_app(), list_storm(Some(level)), "{operations:?} {assume} {is_write}");
         }
     }
 }

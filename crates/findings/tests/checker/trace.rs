@@ -13,8 +13,6 @@ pub const GATEWAY: Node = Node::Gateway(0);
 pub const OTHER_GATEWAY: Node = Node::Gateway(1);
 pub const FAULT_ID: FaultId = 1;
 pub const START_US: u64 = 1_000_000_000;
-pub const ASSUMPTIONS: [&str; 4] =
-    ["distinct_records", "no_heartbeats", "one_hand_per_key", "one_task_per_request"];
 const PERIOD_MS: i64 = 3_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,9 +74,8 @@ pub struct Trace {
 }
 
 impl Trace {
-    /// With every assumption, so that a finding is suspected only for a fact that no setting decides.
     pub fn new() -> Self {
-        Self::with_settings(json!({"assume": ASSUMPTIONS}))
+        Self::with_settings(json!({}))
     }
 
     pub fn with_settings(settings: Value) -> Self {

@@ -274,15 +274,10 @@ fn duplicate_can_overtake_its_original_beside_a_spectator() {
 
 #[test]
 fn heartbeats_are_only_suspected() {
-    for (earlier_count, later_count, name) in [
-        (0, 0, AbandonedWrite),
-        (0, 1, DuplicateWrite),
-        (1, 0, AbandonedWrite),
-        (1, 1, DuplicateWrite),
-        (0, 2, DuplicateWrite),
-    ] {
-        let (mut trace, heartbeat) =
-            (Trace::with_settings(json!({})), json!({"kind": "heartbeat", "data": 0}));
+    for (earlier_count, later_count, name) in
+        [(1, 0, AbandonedWrite), (1, 1, DuplicateWrite), (0, 2, DuplicateWrite)]
+    {
+        let (mut trace, heartbeat) = (Trace::new(), json!({"kind": "heartbeat", "data": 0}));
         for index in 0..=earlier_count + later_count {
             match index == earlier_count {
                 true => trace.lose_records(None, std::slice::from_ref(&heartbeat)),
@@ -296,36 +291,34 @@ fn heartbeats_are_only_suspected() {
 }
 
 #[test]
-fn write_that_may_be_a_heartbeat_is_abandoned_only_with_an_operation_or_an_assumption() {
-    for (kind, operation, assume, level) in [
-        ("heartbeat", None, json!([]), Suspected),
-        ("heartbeat", None, json!(["distinct_records"]), Suspected),
-        ("payout", None, json!(["No-Heartbeats"]), Proven),
-        ("payout", Some("payout"), json!([]), Proven),
-        ("bet", None, json!([]), Proven),
+fn write_that_another_with_its_kind_and_key_may_replace_is_only_suspected() {
+    for (kind, other_key, operation, level) in [
+        ("heartbeat", "house", None, Suspected),
+        ("heartbeat", "other", None, Proven),
+        ("heartbeat", "house", Some("beat"), Proven),
+        ("bet", "house", None, Proven),
     ] {
-        for (record_count, lost_index) in [(1, 0), (2, 0), (2, 1)] {
-            let mut trace = Trace::with_settings(json!({"assume": assume}));
-            for index in 0..record_count {
-                let record = json!({"kind": kind, "key": "house", "data": index});
+        for lost_index in 0..2 {
+            let mut trace = Trace::new();
+            for index in 0..2 {
+                let create_record = |key| json!({"kind": kind, "key": key, "data": index});
                 trace.operation = operation.filter(|_| index == lost_index);
                 match index == lost_index {
-                    true => trace.lose_records(None, &[record]),
-                    false => trace.save_record(record),
+                    true => trace.lose_records(None, &[create_record("house")]),
+                    false => trace.save_record(create_record(other_key)),
                 };
                 trace.advance_time(1_000);
             }
             let expected = [(level, AbandonedWrite, vec![lost_index])];
-            assert_eq!(trace.finish_app(), expected, "{kind} {operation:?} {assume}");
+            assert_eq!(trace.finish_app(), expected, "{kind} {other_key} {operation:?}");
         }
     }
 }
 
 #[test]
-fn copy_of_a_possible_heartbeat_is_a_duplicate_but_not_abandoned() {
+fn copy_of_a_replaceable_record_is_a_duplicate_but_not_abandoned() {
     for (is_concurrent, level) in [(false, Proven), (true, Suspected)] {
-        let mut trace = Trace::with_settings(json!({"assume": ["distinct_records"]}));
-        let create_payout = |data| json!({"kind": "payout", "data": data});
+        let (mut trace, create_payout) = (Trace::new(), |data| json!({"kind": "payout", "data": data}));
         trace.save_record(create_payout(0));
         let sent = trace.send_write(None, &[create_payout(1)]);
         let receipt = trace.commit_write(sent);
@@ -335,32 +328,6 @@ fn copy_of_a_possible_heartbeat_is_a_duplicate_but_not_abandoned() {
         trace.report_saved(sent, receipt);
         (!is_concurrent).then(|| trace.save_record(create_payout(1)));
         assert_eq!(trace.finish_app(), [(level, DuplicateWrite, vec![1, 2])]);
-    }
-}
-
-#[test]
-fn equal_record_of_another_player_is_only_suspected_if_the_write_is_read_or_cancelled() {
-    for (resolution, assume, level) in [
-        ("page", json!([]), Suspected),
-        ("stream", json!([]), Suspected),
-        ("cancellation", json!([]), Suspected),
-        ("page", json!(["distinct_records"]), Proven),
-        ("none", json!([]), Proven),
-    ] {
-        let mut trace = Trace::with_settings(json!({"assume": assume}));
-        let stream = trace.send_read("/v1/records/stream");
-        let sent = trace.send_write(Some("first"), &create_bets(&[1]));
-        trace.advance_time(if resolution == "cancellation" { 10 } else { 2_000 });
-        trace.disconnect_request(sent);
-        let receipt = trace.commit_write(sent);
-        trace.report_saved(sent, receipt);
-        trace.save_record(create_bet("t", 1));
-        match resolution {
-            "page" => trace.read_page("&key=t", 0),
-            "stream" => trace.serve_events(stream, 0..2),
-            _ => {}
-        }
-        assert_eq!(trace.finish_app(), [(level, DuplicateWrite, vec![0, 1])], "{resolution} {assume}");
     }
 }
 
