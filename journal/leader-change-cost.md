@@ -1,5 +1,91 @@
 # Cheaper changes of leader
 
+## Problem
+
+In 0.4.0, failed hostile turns held two thirds or more of the slowest 1% of records. Three known issues had honest leaders deposed in a row: on an overloaded core, on a slow
+disk, and on a full uplink. A shorter block interval made the p99 worse, since turns came more often and cost the same.
+
+Real figures are from 100 validators, 33 of them hostile, at 20,000 records/s on 4 cores of a shared machine, with the data on tmpfs. A temporary patch wrote each message of the gateway and
+the validators to a trace, on one clock. `I` is the block interval, `T` the base timeout, and `R` a round of votes, about 9 ms.
+
+## The floor
+
+The oldest record is `2 R` old when a turn starts, and an honest successor needs `2 R` more. So one failed turn of length `D` gives a latency of `4 R + D`, plus the handover. To tell
+a silent leader from an honest one, `D` must exceed a slow first round, about `2 R`. That is 55 to 60 ms for one failed turn, and 20 ms more for each further one.
+
+A quarter of the epochs start with a failed turn. At `I` = 15 ms, 1% of the records are 10 ms of each epoch. So failed turns of 25 to 30 ms leave the p99 to the ordinary blocks, and turns of 100 ms set it.
+
+## Where the time went
+
+At `I` = 15 ms, the p99 was 165 ms. Failed turns lasted 25 to 48 ms while `T` was near `I`, and 118 to 221 ms otherwise. The cause was `T`, and not the cost of a probe:
+
+| Finding | Time | Change |
+|---|---|---|
+| The pairing checks at an epoch's end slowed one probe in most epochs. Two such probes raised `T` to 54 to 72 ms for seconds, through 60 timely commits, and the next hostile leaders used that. | 70 to 190 ms per turn | **Each timely commit cuts the recorded probe times by a fifth.** |
+| At `I` = 15 ms, a probe left 12 ms into each turn, in the middle of an honest leader's first rounds. It slowed them, and they slowed it, which raised `T`. | 3 ms, and one honest leader in 27 | **`T` is at least 20 ms.** |
+
+These two changes together gave a p99 of 67 ms with `mixed` at `I` = 15 ms, and 97 instead of 121 ms with `game` at 20 ms. That is one run each, and the later runs had a quieter host.
+
 ## Overload
 
+The simulator's trace of one core beside a busy loop confirmed the guess. Successive leaders proposed first blocks of 3, 5, 7, 11, 15 and 19 batches, and needed 0.25 to 1.3 s to send them.
+Probes took 60 ms meanwhile. A leader that was still reading its backlog had proposed nothing, so it also got no backoff. Each failed turn added four more batches.
+
+| Option | Decision |
+|---|---|
+| The leader limits its first block | No: it would still verify the whole backlog before the sync info behind it. |
+| The producer sends more after each certificate | No: the leader proposes its next block before the producer hears of the certificate, so every second block would be empty. |
+| **The producer sends one small block, the sync info and a second block, and then more with each commit** | Taken. It is TCP's slow start, and a backlog under 512 KiB does not notice it. |
+
+| Six seeds, 20 s | Longest gap: median; worst (s) | CPU time per block (ms) |
+|---|---|---|
+| Before | 11.4; 15.7 | 253 |
+| With the window | 1.8; 2.5 | 100 |
+
+An honest leader is still deposed there every 3 s. Real processes did not collapse even before: at three times one core's capacity, no honest leader was deposed, and the longest gap was 0.8 s.
+The simulator gives a leader no priority, which may explain the difference.
+
 ## Slow disks
+
+With fsyncs of 0.5 s, probes left every 0.75 to 1 s, and each blocked every voting thread for 0.5 s.
+
+| Option | Decision |
+|---|---|
+| No fsync for a probe; each reply states the last fsync's time | No. When a shared disk stalls, the leader hangs in its fsync while the followers answer at once, so each stall would depose it. |
+| Fewer probes while they are slow | No: a leader that has slowed two probes would keep its raised deadline for longer. |
+| A second thread that fsyncs | No: on a real disk it would still delay the vote's fsync. |
+| **After two fsyncs of 100 ms or more, the reply waits on a timer for that long** | Taken. The producer measures the same time, and a fast disk is probed as before. |
+
+The test's six recoveries then passed in five of five runs. In the one that was traced, each successor of a crashed leader committed after 2.6 to 3.2 s.
+
+## A full uplink
+
+The test has 10 validators, a 20 Mbit/s uplink, and a backlog of 20 s. In its trace, the latency grew from 21 to 28 s in 100 s. Each of 12 changes of leader lost about 1.8 s of the link:
+
+- The running upload was aborted, and a batch took 1.7 s.
+- The kernel held up to 1 MiB for the former leader, which then shared the link with the new one's batches.
+- A batch in the last certified block was uploaded again.
+- A transfer timeout that small batches had lowered deposed an honest leader during the next large one.
+
+| Attempt | The latency 100 s after the outage (s) |
+|---|---|
+| The window alone | 23 |
+| And at most 128 KiB queued in the kernel, which was kept | 18 |
+| And only full batches while the link has a queue | 17 |
+
+The guess had been that removing this waste would drain the backlog. But between changes of leader the link carried only 5,700 to 6,300 records/s, against a load of 5,000. Even without
+any waste, the backlog needs 80 to 140 s. So longer epochs, or a former leader that forwards its batches, were not built.
+
+The real waste was the erasure code: the gateway uploaded all shards, which are five times the payload here and four times with 100 validators. **Between machines it now uploads only the payload**, and the leader
+encodes the rest again. On one machine the copy is cheap, and each leader would pay for the encoder's tables, so nothing changes there. The test passes with its load and link unchanged. The two other
+tests of uplinks got slower links, so that their uploads take as long as before. A load near the new capacity meets the same slow drain, which stays a known issue.
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| Timeouts that the producer holds from a turn's start | The probe before a deadline also shows that the machine is responsive, so it is needed anyway. Only leaders that resign or lie would cost less, by 5 ms. |
+| A successor that shows early whether it will lead | Only `silent` would fail that test. Every other behavior answers and then misbehaves. |
+| An earlier probe for a leader that has proposed nothing | By estimate it saves 11 ms in 4% of the epochs, and needs a report from followers in every turn. |
+| The outgoing leader continues until its successor has proposed | It hides only turns without a valid proposal, which are the cheapest, and the two leaders would race for the lock. |
+| No slack for a commit of a predecessor's blocks | It would shorten a `censor` turn by 25 ms in about 1% of the epochs, for one more rule. |

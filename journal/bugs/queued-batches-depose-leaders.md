@@ -8,3 +8,4 @@
 - **Test:** `wait_behind_an_earlier_upload_does_not_count_against_the_leader`.
 - **Open:** The model tester `uplinks` ran 10 validators with a load of 14.5 of 20 Mbit/s. The backlog of a 20 s outage fell for about a minute, and then stayed at 12 to 15 s until the end of the run at 100 s, in one run on each of two builds.
   The cause was not traced, and no fix was tried. The suspected cause is that each epoch's change of leader repeats the running upload. `test_backlog_persists_near_uplink_capacity` is expected to fail.
+- **Closed** for that load by [uploading only the payload](../leader-change-cost.md#a-full-uplink), which also has the trace.

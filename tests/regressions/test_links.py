@@ -39,8 +39,8 @@ def start_with_slow_uplink(create_cluster, rate, validator_count=100):
 
 
 def test_large_write_stalls_slow_uplink(create_cluster):
-    """The shards of the large request have 50 MB, and take 8 s on the uplink."""
-    cluster = start_with_slow_uplink(create_cluster, "50mbit")
+    """The large request has 12.5 MB, and takes 8 s on the uplink."""
+    cluster = start_with_slow_uplink(create_cluster, "12500kbit")
     records_by_delay_s = {0: build_random_records(16, 750_000), 1: [BET]}
 
     def write_records(delay_s):
@@ -49,7 +49,7 @@ def test_large_write_stalls_slow_uplink(create_cluster):
 
     assert map_concurrently(write_records, records_by_delay_s) == [200, 200]
     [link] = json.loads(run_tool("ip", "-json", "-stats", "link", "show", cluster.machines[1].host.port_name))
-    assert link["stats64"]["rx"]["bytes"] <= 200 * 10**6
+    assert link["stats64"]["rx"]["bytes"] <= 50 * 10**6
 
 
 def create_backlog(stack, cluster, paused_validator_count):
@@ -72,7 +72,7 @@ def test_backlog_never_drains_slow_uplink(stack, create_cluster, extra_time_s):
     def measure_records_per_s():
         return (cluster.get_status()["record_count"] - start_count) / (time.monotonic() - start_time)
 
-    cluster = start_with_slow_uplink(create_cluster, "20mbit")
+    cluster = start_with_slow_uplink(create_cluster, "7mbit")
     bench = create_backlog(stack, cluster, paused_validator_count=40)
 
     # The leader may already have most of the backlog, and commit it before `heal` returns.
@@ -84,9 +84,8 @@ def test_backlog_never_drains_slow_uplink(stack, create_cluster, extra_time_s):
     assert bench.poll() is None
 
 
-@pytest.mark.open_bug("the backlog persists", is_intermittent=True)
 def test_backlog_persists_near_uplink_capacity(stack, create_cluster):
-    """The load takes 14.5 of 20 Mbit/s, so the spare capacity can drain the backlog in about 55 s."""
+    """With its recovery shards, the load would take 14.5 of the uplink's 20 Mbit/s."""
     cluster = start_with_slow_uplink(create_cluster, "20mbit", validator_count=10)
     create_backlog(stack, cluster, paused_validator_count=4)
     require_setup(wait_until(lambda: cluster.heal_faults().status == 200, 120, 1), "the pause did not end")

@@ -12,9 +12,10 @@ use std::ops::Range;
 use bytes::Bytes;
 use reed_solomon_simd::rate::{LowRateDecoder, LowRateEncoder, RateDecoder, RateEncoder};
 use sha2::{Digest as _, Sha256};
+use wildgate_types::limits::MAX_BATCH_PAYLOAD_BYTES;
 use wildgate_types::merkle::MerkleTree;
 use wildgate_types::{
-    BatchHeader, Blob, ByteArray, Committee, Shard, ShardSet, ValidatorIndex, compute_shard_size,
+    Batch, BatchHeader, Blob, ByteArray, Committee, Shard, ShardSet, ValidatorIndex, compute_shard_size,
     count_distinct_shards,
 };
 
@@ -99,6 +100,15 @@ impl Geometry {
         }
     }
 
+    fn encode_blobs(self, payload: &[u8]) -> Vec<Blob> {
+        let mut buffer = vec![0; self.total_count * self.shard_size];
+        self.encode_stripes(payload, |index, stripe, bytes| {
+            buffer[self.locate_stripe(index, stripe)].copy_from_slice(bytes);
+        });
+        let mut buffer = Bytes::from(buffer);
+        (0..self.total_count).map(|_| Blob(buffer.split_to(self.shard_size))).collect()
+    }
+
     /// Fills the data shards of `padded_payload` that are not in `shards`, which has `data_count` elements.
     fn decode_stripes(self, shards: &[(usize, &[u8])], padded_payload: &mut [u8]) {
         let mut work = None;
@@ -129,13 +139,21 @@ impl Geometry {
 
 /// All shards of `payload`.
 pub fn encode_shards(committee: &Committee, payload: &[u8]) -> ShardSet {
-    let geometry = Geometry::new(committee, payload.len());
-    let mut buffer = vec![0; geometry.total_count * geometry.shard_size];
-    geometry.encode_stripes(payload, |index, stripe, bytes| {
-        buffer[geometry.locate_stripe(index, stripe)].copy_from_slice(bytes);
-    });
-    let mut buffer = Bytes::from(buffer);
-    ShardSet::new((0..geometry.total_count).map(|_| Blob(buffer.split_to(geometry.shard_size))).collect())
+    ShardSet::new(Geometry::new(committee, payload.len()).encode_blobs(payload))
+}
+
+/// Adds the recovery shards to a batch that has only its data shards. Any other batch is left to `Batch::verify_shards`.
+pub fn add_recovery_shards(committee: &Committee, batch: &mut Batch) {
+    let payload_size = batch.signed_header.header.payload_size as usize;
+    let geometry = Geometry::new(committee, payload_size);
+    if geometry.count_recovery_shards() > 0
+        && payload_size <= MAX_BATCH_PAYLOAD_BYTES
+        && batch.shards.len() == geometry.data_count
+        && batch.shards.iter().all(|shard| shard.len() == geometry.shard_size)
+    {
+        let padded_payload = Vec::from_iter(batch.shards.iter().map(|shard| &shard[..])).concat();
+        batch.shards = geometry.encode_blobs(&padded_payload);
+    }
 }
 
 /// The Merkle tree of the shards of `payload` if it matches `header`, without storing the shards.

@@ -18,7 +18,9 @@ pub use batch::{
     verify_payload,
 };
 pub use body::parse_request_body;
-pub use erasure::{RestoreError, SingleShardEncoder, encode_shards, rebuild_shard, restore_payload};
+pub use erasure::{
+    RestoreError, SingleShardEncoder, add_recovery_shards, encode_shards, rebuild_shard, restore_payload,
+};
 pub use excerpt::{GroupTree, MAX_EXCERPT_RECORD_COUNT, decode_excerpt};
 pub use filter::{Label, LabelFilter, list_indexed_prefixes, read_labels};
 pub use json_text::JsonText;

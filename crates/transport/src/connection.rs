@@ -24,6 +24,9 @@ const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(4);
 /// Further bytes wait in the outbox, from which they can still be discarded.
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 1 << 20;
+/// The same for a producer, whose bytes for a former leader would share its uplink with the new leader's batches.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_PRODUCER_BYTES: u32 = 128 << 10;
 /// Per 100 validators, so that a node's rate of probes does not grow with the network.
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(5);
 /// A random factor of that time. A mesh opens within seconds, so with one idle time all of it would be probed at once.
@@ -39,7 +42,10 @@ pub(crate) fn configure_socket(endpoint: &Endpoint, stream: &TcpStream) {
     // On loopback the kernel reports the death of a peer, so probes would only cost CPU time.
     if stream.peer_addr().is_ok_and(|address| !address.ip().to_canonical().is_loopback()) {
         #[cfg(target_os = "linux")]
-        let _ = socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
+        let _ = socket.set_tcp_notsent_lowat(match endpoint.credentials.identity {
+            wildgate_types::Peer::Producer(_) => MAX_UNSENT_PRODUCER_BYTES,
+            _ => MAX_UNSENT_BYTES,
+        });
         let validator_count = endpoint.credentials.committee.get_validator_count();
         let idle_time = KEEPALIVE_IDLE_TIME
             .mul_f64(validator_count.div_ceil(100) as f64 * rand::random_range(KEEPALIVE_SPREAD));

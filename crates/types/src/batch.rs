@@ -321,7 +321,8 @@ impl ShardSet {
     }
 }
 
-/// A batch as its producer sends it to a leader. The first `data_shards` shards are the payload.
+/// A batch as its producer sends it to a leader. The first `data_shards` shards are the payload. Between machines
+/// the others are left out, and the leader's driver encodes them again.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Batch {
     pub signed_header: SignedBatchHeader,

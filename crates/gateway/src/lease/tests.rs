@@ -143,6 +143,7 @@ impl GatewayProcess {
     ) -> Self {
         let committee = &validators.committee;
         let config = ProducerConfig {
+            omits_recovery_shards: false,
             producer: id,
             signer: HeaderSigner::new(
                 committee,

@@ -18,6 +18,31 @@ fn build_header(committee: &Committee, payload: &[u8], shards: &ShardSet) -> Bat
 }
 
 #[test]
+fn recovery_shards_are_added_only_to_a_complete_set_of_data_shards() {
+    for (validator_count, data_shards) in [(4, 1), (10, 2), (100, 25)] {
+        let committee = create_committee(validator_count, data_shards);
+        for size in [0, 129, 100_001] {
+            let payload = generate_payload(&mut ChaCha8Rng::seed_from_u64(1), size);
+            let shards = encode_shards(&committee, &payload);
+            let header = build_header(&committee, &payload, &shards);
+            let signed_header = SignedBatchHeader { header, signature: Default::default() };
+            let full_batch = Batch { signed_header, shards: shards.into_shards(), writer_macs: Vec::new() };
+            let complete_batch = |shards: &[Blob]| {
+                let mut batch = Batch { shards: shards.to_vec(), ..full_batch.clone() };
+                add_recovery_shards(&committee, &mut batch);
+                batch
+            };
+            let mut shards = full_batch.shards[..data_shards.into()].to_vec();
+            assert_eq!(complete_batch(&shards), full_batch);
+            assert_eq!(complete_batch(&full_batch.shards), full_batch);
+            assert_eq!(complete_batch(&shards[1..]).shards, shards[1..]);
+            shards[0] = vec![0; shards[0].len() + 2].into();
+            assert_eq!(complete_batch(&shards).shards, shards);
+        }
+    }
+}
+
+#[test]
 fn any_data_shards_restore_the_payload_and_rebuild_any_shard() {
     let mut generator = ChaCha8Rng::seed_from_u64(1);
     for (validator_count, data_shards) in

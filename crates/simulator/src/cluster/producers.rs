@@ -91,6 +91,7 @@ impl Cluster {
         let mac_keys =
             self.committee.list_validators().map(|validator| create_mac_key(id, validator)).collect();
         let config = ProducerConfig {
+            omits_recovery_shards: false,
             takes_lease: false,
             producer: id,
             signer: HeaderSigner { sign_hash: Box::new(sign_header), mac_keys },
