@@ -12,6 +12,8 @@ use crate::record::{BorrowedString, build_excerpt, check_record_size, decode_tex
 use crate::scanner::scan_body;
 use crate::{Record, RecordError, RecordFields};
 
+const TYPICAL_RECORD_BYTES: usize = 200;
+
 /// Validates `{"records": [RECORD, ...]}`, which must have at least one record.
 pub fn parse_request_body(body: &[u8]) -> Result<Vec<Record>, RecordError> {
     if body.len() > MAX_REQUEST_BYTES {
@@ -69,7 +71,7 @@ impl RecordSink {
     /// The capacity is exact for one record in canonical text.
     fn new(json: &str) -> Self {
         let text = Vec::with_capacity(json.len().saturating_sub(r#"{"records":[]}"#.len()));
-        Self { text, ends: Vec::new(), is_in_array: false }
+        Self { text, ends: Vec::with_capacity(json.len() / TYPICAL_RECORD_BYTES + 1), is_in_array: false }
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod batch;
 mod body;
+mod draw_text;
 mod erasure;
 mod excerpt;
 mod filter;

@@ -16,14 +16,15 @@ use wildgate_types::merkle::hash_leaf;
 use wildgate_types::{Digest, Height, Position, Round};
 
 use crate::JsonText;
-use crate::scanner::scan_single_record;
+use crate::draw_text::{parse_plain_draw, write_draw};
+use crate::scanner::{decode_string, needs_escapes, scan_single_record};
 
 pub const MAX_KIND_BYTES: usize = 64;
 pub const MAX_KEY_BYTES: usize = 1_024;
 /// Common JSON parsers stop at 128 levels, and a page of records adds three.
 pub const MAX_DATA_DEPTH: usize = 100;
 /// The kind of `PLACEHOLDER_RECORD`.
-pub(crate) const RESERVED_KIND: &str = "wildgate.undecodable";
+const RESERVED_KIND: &str = "wildgate.undecodable";
 const MAX_EXCERPT_BYTES: usize = 80;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -124,21 +125,30 @@ impl<'a> RecordFields<'a> {
     }
 
     pub(crate) fn write_text(&self, output: &mut Vec<u8>) {
-        fn write_field(output: &mut Vec<u8>, prefix: &str, value: &(impl serde::Serialize + ?Sized)) {
-            output.extend_from_slice(prefix.as_bytes());
-            serde_json::to_writer(output, value).expect("a Vec accepts every write");
-        }
-        write_field(output, r#"{"kind":"#, &self.kind);
+        write_string(output, r#"{"kind":"#, &self.kind);
         if let Some(key) = &self.key {
-            write_field(output, r#","key":"#, key);
+            write_string(output, r#","key":"#, key);
         }
         output.extend_from_slice(br#","data":"#);
         output.extend_from_slice(self.data.get().as_bytes());
         if let Some(draw) = &self.draw {
-            write_field(output, r#","draw":"#, draw);
+            output.extend_from_slice(br#","draw":"#);
+            write_draw(output, draw);
         }
         output.push(b'}');
     }
+}
+
+/// Appends `prefix`, and `text` as a JSON string.
+#[inline(always)]
+pub(crate) fn write_string(output: &mut Vec<u8>, prefix: &str, text: &str) {
+    output.extend_from_slice(prefix.as_bytes());
+    if needs_escapes(text) {
+        return serde_json::to_writer(output, text).expect("a Vec accepts every write");
+    }
+    output.push(b'"');
+    output.extend_from_slice(text.as_bytes());
+    output.push(b'"');
 }
 
 /// `json` as text, without a byte order mark.
@@ -168,8 +178,8 @@ fn parse_string<'a>(
     minimum: usize,
     maximum: usize,
 ) -> Result<Cow<'a, str>, String> {
-    match serde_json::from_str(value.0) {
-        Ok(BorrowedString(text)) if (minimum..=maximum).contains(&text.len()) => Ok(text),
+    match decode_string(value.0) {
+        Some(text) if (minimum..=maximum).contains(&text.len()) => Ok(text),
         _ => Err(describe_value(field, value, format!("expected a string of {minimum} to {maximum} bytes"))),
     }
 }
@@ -179,7 +189,8 @@ fn parse_draw(value: JsonText<&str>) -> Result<DrawRequest, String> {
     if !value.get().starts_with('{') {
         return Err(describe(&"expected an object"));
     }
-    let draw: DrawRequest = serde_json::from_str(value.get()).map_err(|error| {
+    let draw = parse_plain_draw(value.get()).map_or_else(|| serde_json::from_str(value.get()), Ok);
+    let draw = draw.map_err(|error| {
         // The line and column would be relative to `value`, not to the user's input.
         let message = error.to_string();
         describe(&message.rsplit_once(" at line ").map_or(message.as_str(), |(cause, _)| cause))
@@ -241,9 +252,6 @@ impl<'a> RawFields<'a> {
         let kind = parse_string("kind", self.kind.ok_or("field `kind` is missing")?, 1, MAX_KIND_BYTES)?;
         let key = self.key.filter(is_present).map(|key| parse_string("key", key, 0, MAX_KEY_BYTES));
         let data = self.data.ok_or("field `data` is missing")?;
-        if exceeds_depth_limit(data.get().as_bytes()) {
-            return Err(describe_value("data", data, format!("expected at most {MAX_DATA_DEPTH} levels")));
-        }
         let draw = self.draw.filter(is_present).map(parse_draw);
         Ok(RecordFields { kind, key: key.transpose()?, data, draw: draw.transpose()? })
     }
@@ -262,6 +270,11 @@ impl<'de> Visitor<'de> for RecordVisitor {
         let mut fields = RawFields::default();
         while let Some((BorrowedString(name), value)) = map.next_entry()? {
             fields.set_field(&name, value).map_err(de::Error::custom)?;
+        }
+        // The scanner has this limit built in.
+        if let Some(data) = fields.data.filter(|data| exceeds_depth_limit(data.get().as_bytes())) {
+            let problem = format!("expected at most {MAX_DATA_DEPTH} levels");
+            return Err(de::Error::custom(describe_value("data", data, problem)));
         }
         fields.validate_fields().map_err(de::Error::custom)
     }

@@ -7,8 +7,8 @@ use std::borrow::Cow;
 
 use wildgate_types::Round;
 
-use crate::record::{RESERVED_KIND, RawFields};
-use crate::{JsonText, MAX_DATA_DEPTH, MAX_KEY_BYTES, MAX_KIND_BYTES};
+use crate::record::RawFields;
+use crate::{JsonText, MAX_DATA_DEPTH};
 
 /// Every method returns `None` for input that it does not accept.
 struct Scanner<'a> {
@@ -25,7 +25,7 @@ pub(crate) fn scan_body(
 ) -> Option<()> {
     let mut scanner = Scanner { json: body, offset: 0 };
     scanner.expect_byte(b'{')?;
-    (decode_name(scanner.read_name()?)? == "records").then_some(())?;
+    (decode_string(scanner.read_name()?)? == "records").then_some(())?;
     scanner.expect_byte(b'[')?;
     scanner.scan_elements(b']', |scanner| {
         let draw_round = scanner.scan_record(text)?;
@@ -41,59 +41,55 @@ pub(crate) fn scan_single_record(json: &str) -> Option<RawFields<'_>> {
     scanner.scan_fields().filter(|_| scanner.peek_token().is_none())
 }
 
+/// Calls `visit` with the name and the value's text of each member of the object `json`, which must have one.
 #[inline(always)]
-fn decode_name(string: &str) -> Option<Cow<'_, str>> {
-    match get_plain_content(string.as_bytes()) {
-        Some(_) => Some(string[1..string.len() - 1].into()),
-        None => serde_json::from_str(string).ok(),
-    }
+pub(crate) fn scan_members<'a>(json: &'a str, visit: impl FnMut(&str, &'a str) -> Option<()>) -> Option<()> {
+    let mut scanner = Scanner { json, offset: 0 };
+    scanner.scan_members(visit).filter(|()| scanner.peek_token().is_none())
+}
+
+/// `None` unless the JSON value `value` is a string.
+#[inline(always)]
+pub(crate) fn decode_string(value: &str) -> Option<Cow<'_, str>> {
+    get_plain_content(value).map(Cow::from).or_else(|| serde_json::from_str(value).ok())
 }
 
 /// The content of the JSON value `value`, if it is a string that is in canonical form as it stands.
-fn get_plain_content(value: &[u8]) -> Option<&[u8]> {
-    value.strip_prefix(b"\"")?.strip_suffix(b"\"").filter(|content| !content.contains(&b'\\'))
+#[inline(always)]
+pub(crate) fn get_plain_content(value: &str) -> Option<&str> {
+    value.strip_prefix('"')?.strip_suffix('"').filter(|content| !needs_escapes(content))
+}
+
+#[inline(always)]
+pub(crate) fn needs_escapes(text: &str) -> bool {
+    text.bytes().fold(false, |is_found, byte| is_found | (byte < 0x20) | (byte == b'"') | (byte == b'\\'))
 }
 
 impl<'a> Scanner<'a> {
     #[inline(always)]
-    fn scan_fields(&mut self) -> Option<RawFields<'a>> {
-        let mut fields = RawFields::default();
+    fn scan_members(&mut self, mut visit: impl FnMut(&str, &'a str) -> Option<()>) -> Option<()> {
         self.expect_byte(b'{')?;
         self.scan_elements(b'}', |scanner| {
-            let field = fields.find_field(&decode_name(scanner.read_name()?)?)?;
+            let name = decode_string(scanner.read_name()?)?;
             scanner.peek_token()?;
             let value_start = scanner.offset;
             scanner.skip_value(MAX_DATA_DEPTH)?;
-            field.replace(JsonText(&scanner.json[value_start..scanner.offset])).is_none().then_some(())
+            visit(&name, &scanner.json[value_start..scanner.offset])
+        })
+    }
+
+    #[inline(always)]
+    fn scan_fields(&mut self) -> Option<RawFields<'a>> {
+        let mut fields = RawFields::default();
+        self.scan_members(|name, value| {
+            fields.find_field(name)?.replace(JsonText(value)).is_none().then_some(())
         })?;
         Some(fields)
     }
 
     /// Returns the record's draw round.
     fn scan_record(&mut self, text: &mut Vec<u8>) -> Option<Option<Round>> {
-        let fields = self.scan_fields()?;
-        let [kind, key, data, draw] = [fields.kind, fields.key, fields.data, fields.draw]
-            .map(|field| field.map_or("", |value| value.0).as_bytes());
-        let is_plain_kind =
-            |kind: &[u8]| (1..=MAX_KIND_BYTES).contains(&kind.len()) && kind != RESERVED_KIND.as_bytes();
-        let has_key = !matches!(key, b"" | b"null");
-        if get_plain_content(kind).is_some_and(is_plain_kind)
-            && (!has_key || get_plain_content(key).is_some_and(|key| key.len() <= MAX_KEY_BYTES))
-            && !data.is_empty()
-            && matches!(draw, b"" | b"null")
-        {
-            text.extend_from_slice(br#"{"kind":"#);
-            text.extend_from_slice(kind);
-            if has_key {
-                text.extend_from_slice(br#","key":"#);
-                text.extend_from_slice(key);
-            }
-            text.extend_from_slice(br#","data":"#);
-            text.extend_from_slice(data);
-            text.push(b'}');
-            return Some(None);
-        }
-        let fields = fields.validate_fields().ok()?;
+        let fields = self.scan_fields()?.validate_fields().ok()?;
         fields.check_kind().ok()?;
         fields.write_text(text);
         Some(fields.draw.map(|draw| draw.round))
