@@ -16,16 +16,18 @@ const TRIM_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_STEADY_FAULT_COUNT: u64 = 96;
 /// A validator that takes this many, as for serving a sync, is trimmed without waiting for the interval.
 const MIN_BURST_FAULT_COUNT: u64 = 256;
-/// The free top that each arena of a gateway keeps. The low value costs 0.2 cores at 300,000 records/s, and with the
-/// high one a dozen arenas would each keep their peak.
+/// The free top that each arena of a gateway keeps. With the low value, each batch's buffers are faulted in anew, and
+/// with the high one a dozen arenas would each keep their peak.
 const LOW_TRIM_THRESHOLD_BYTES: i32 = 1 << 20;
 const HIGH_TRIM_THRESHOLD_BYTES: i32 = 16 << 20;
 /// A gateway that takes this many page faults between two trims has the high threshold for `HIGH_THRESHOLD_PERIOD`.
-const MIN_CHURN_FAULT_COUNT: u64 = 60_000;
+const MIN_CHURN_FAULT_COUNT: u64 = 4_000;
 const HIGH_THRESHOLD_PERIOD: Duration = Duration::from_secs(60);
-/// A gateway that uses this many cores is trimmed only after its peak has grown by `MIN_BUSY_GROWTH_KIB`. A trim
-/// locks each thread's arena, for up to 30 ms under such a load. See `journal/gateway-per-record.md`.
-const MIN_BUSY_CORES: f64 = 0.6;
+/// A gateway that uses this many cores is trimmed only once per `BUSY_TRIM_INTERVAL`, or after its peak has grown by
+/// `MIN_BUSY_GROWTH_KIB`. A trim locks each thread's arena for up to 30 ms, and releases pages that the next batches
+/// need. See `journal/gateway-game-load.md`.
+const MIN_BUSY_CORES: f64 = 0.05;
+const BUSY_TRIM_INTERVAL: Duration = Duration::from_secs(30);
 const MIN_BUSY_GROWTH_KIB: i64 = 64 << 10;
 
 /// glibc reads it when a process starts. `mallopt` cannot configure the thread cache.
@@ -59,6 +61,7 @@ pub(crate) struct HeapTrimmer {
     had_grown: bool,
     /// From when a trim was last due, with the peak at the last one that took place.
     previous_usage: UsageSample,
+    confirmed_trim_time: Instant,
 }
 
 impl HeapTrimmer {
@@ -71,6 +74,7 @@ impl HeapTrimmer {
             next_trim_time: Instant::now() + TRIM_INTERVAL.mul_f64(rand::random()),
             trimmed_fault_count: 0,
             had_grown: false,
+            confirmed_trim_time: Instant::now(),
             previous_usage: UsageSample {
                 time: Instant::now(),
                 cpu_time: Duration::ZERO,
@@ -126,9 +130,12 @@ impl HeapTrimmer {
         let previous = std::mem::replace(&mut self.previous_usage, usage);
         let is_deferred = usage.cpu_time - previous.cpu_time
             > (usage.time - previous.time).mul_f64(MIN_BUSY_CORES)
-            && usage.peak_resident_kib < previous.peak_resident_kib + MIN_BUSY_GROWTH_KIB;
+            && usage.peak_resident_kib < previous.peak_resident_kib + MIN_BUSY_GROWTH_KIB
+            && usage.time < self.confirmed_trim_time + BUSY_TRIM_INTERVAL;
         if is_deferred {
             (self.previous_usage.peak_resident_kib, self.had_grown) = (previous.peak_resident_kib, true);
+        } else {
+            self.confirmed_trim_time = usage.time;
         }
         !is_deferred
     }
@@ -219,17 +226,25 @@ mod tests {
     }
 
     #[test]
-    fn busy_gateway_is_trimmed_only_after_growth_or_once_its_load_has_ended() {
+    fn busy_gateway_is_trimmed_only_after_growth_or_a_long_interval_or_once_its_load_has_ended() {
         let mut trimmer = HeapTrimmer::new(Peer::Producer(ProducerId(0)));
         let mut usage = trimmer.previous_usage;
-        let samples = [(0.2, 40), (2.0, 80), (2.0, 110), (2.0, 150), (0.0, 150)];
-        let trims = samples.map(|(cores, peak_mib)| {
-            usage.time += TRIM_INTERVAL;
-            usage.cpu_time += TRIM_INTERVAL.mul_f64(cores);
+        let samples = [
+            (4, 0.02, 40),
+            (4, 0.2, 80),
+            (4, 2.0, 110),
+            (4, 2.0, 150),
+            (26, 0.2, 150),
+            (4, 0.2, 160),
+            (4, 0.0, 160),
+        ];
+        let trims = samples.map(|(elapsed_s, cores, peak_mib)| {
+            usage.time += Duration::from_secs(elapsed_s);
+            usage.cpu_time += Duration::from_secs(elapsed_s).mul_f64(cores);
             usage.peak_resident_kib = peak_mib << 10;
             trimmer.poll_trim(usage.time, 100 * peak_mib as u64) && trimmer.confirm_trim(usage)
         });
-        assert_eq!(trims, [true, false, true, false, true]);
+        assert_eq!(trims, [true, false, true, false, true, false, true]);
     }
 
     #[test]
@@ -243,7 +258,7 @@ mod tests {
     #[test]
     fn gateway_keeps_free_pages_only_for_a_period_after_heavy_churn() {
         let (mut trimmer, start_time) = (HeapTrimmer::new(Peer::Producer(ProducerId(0))), Instant::now());
-        let polls = [(5, 10_000), (6, 90_000), (65, 100_000), (70, 110_000)];
+        let polls = [(5, 1_000), (6, 9_000), (65, 10_000), (70, 11_000)];
         let thresholds = polls.map(|(elapsed_s, fault_count)| {
             let now = start_time + Duration::from_secs(elapsed_s);
             assert!(trimmer.poll_trim(now, fault_count));
