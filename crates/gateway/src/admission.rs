@@ -15,7 +15,8 @@ use wildgate_types::{FormatVersion, ProducerId, Round};
 
 use crate::identity::{RequestIdentity, ShortHash};
 use crate::lease::WriteRouter;
-use crate::write_table::{Admission, NewWrite, WriteTable, convert_write_error};
+use crate::load_shedder::LoadShedder;
+use crate::write_table::{Admission, NewWrite, WriteTable, convert_write_error, create_overload};
 
 /// The longest wait of a draw for the entry of its round, in format version 1.
 const ENTRY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -78,6 +79,7 @@ pub(crate) struct WriteAdmitter {
     pub router: Option<WriteRouter>,
     pub client: Client,
     pub chain_index: Arc<ChainIndex>,
+    pub shedder: LoadShedder,
     /// The rounds of the latest draws that a fault has refused or held.
     pub deferred_rounds: Mutex<VecDeque<Round>>,
     /// Has `MAX_WAITING_BODY_BYTES` permits.
@@ -92,7 +94,6 @@ impl WriteAdmitter {
         body: &[u8],
     ) -> Result<ParsedWrite, Problem> {
         let key_hash = key.map(ShortHash::hash_key);
-        self.check_capacity(key_hash, body.len())?;
         let records = parse_request_body(body).map_err(|error| match error {
             RecordError::Malformed(_) => Problem::new(StatusCode::BAD_REQUEST, error),
             RecordError::TooLarge { .. } => Problem::new(StatusCode::PAYLOAD_TOO_LARGE, error),
@@ -101,10 +102,13 @@ impl WriteAdmitter {
     }
 
     /// Parsing refused requests would take the CPU from the queued ones. A parsed request is larger than
-    /// its body, and a retry of a known key needs no space.
-    fn check_capacity(&self, key_hash: Option<ShortHash>, body_bytes: usize) -> Result<(), Problem> {
-        let Err(error) = self.client.check_capacity(body_bytes + body_bytes / 2) else { return Ok(()) };
-        if self.is_retry(key_hash)? { Ok(()) } else { Err(convert_write_error(error)) }
+    /// its body, and a retry of a known key needs no space. Call it on the request's HTTP thread.
+    pub fn check_capacity(&self, key: Option<&str>, body_bytes: usize) -> Result<(), Problem> {
+        let result = self.client.check_capacity(body_bytes + body_bytes / 2).map_err(convert_write_error);
+        let result = result.and_then(|()| {
+            self.shedder.check_write(&self.client.get_status(), body_bytes).map_err(create_overload)
+        });
+        result.or_else(|problem| self.is_retry(key.map(ShortHash::hash_key))?.then_some(()).ok_or(problem))
     }
 
     /// Whether a write with this key is queued or saved. Only the holder of the write lease knows that.
@@ -238,12 +242,13 @@ impl WriteAdmitter {
             if has_draw {
                 self.check_deferred_draws(&request, allow_late).map_err(convert_write_error)?;
             }
+            let byte_count = request.count_bytes();
             let result = match lease_generation {
                 _ if !needs_lease => self.client.enqueue_write(request, allow_late),
                 Some(generation) => self.client.enqueue_leased_write(request, allow_late, generation),
                 None => Err(WriteError::LeaseNotHeld),
             };
-            result.map_err(convert_write_error)
+            result.inspect(|receipt| self.shedder.record_admission(byte_count, receipt)).map_err(convert_write_error)
         });
         admission.map_err(|refusal| {
             let key = unqueued.as_ref().and_then(|request| request.idempotency_key.as_deref());

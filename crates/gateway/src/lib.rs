@@ -18,6 +18,7 @@ mod key_summary;
 mod label_index;
 mod label_pages;
 mod lease;
+mod load_shedder;
 mod local_log;
 mod log_trace;
 mod maintenance;
@@ -70,6 +71,7 @@ use crate::http_threads::start_http_threads;
 use crate::indexer::Indexer;
 use crate::label_index::LabelIndex;
 use crate::lease::WriteRouter;
+use crate::load_shedder::LoadShedder;
 use crate::local_log::LocalLog;
 use crate::log_trace::CommitTracer;
 use crate::payloads::{PayloadStore, add_empty_payloads};
@@ -243,6 +245,7 @@ fn start_gateway(
         router,
         client: client.clone(),
         chain_index: chain_index.clone(),
+        shedder: LoadShedder::new(),
         deferred_rounds: Default::default(),
         waiting_body_budget: tokio::sync::Semaphore::new(admission::MAX_WAITING_BODY_BYTES),
     });

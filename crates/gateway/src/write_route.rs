@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use axum::Json;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, Uri};
@@ -16,7 +16,7 @@ use futures::StreamExt;
 use wildgate_api::{Problem, Receipt};
 use wildgate_client::MAX_IDEMPOTENCY_KEY_BYTES;
 use wildgate_node::RECEIPT_TIMEOUT;
-use wildgate_server::QueryParameters;
+use wildgate_server::{QueryParameters, WaitingRequest};
 use wildgate_trace::{Delivery, is_sdk_request};
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 
@@ -97,6 +97,10 @@ pub(crate) async fn trace_waiting_write(gateway: Arc<Gateway>, request: Request)
 async fn receive_write(gateway: &Gateway, parts: &Parts, body: Body) -> Result<ReceivedWrite, Problem> {
     let (body, reservation) = read_body(body, &gateway.buffered_body_bytes).await?;
     let (key, allow_late) = (parse_idempotency_key(&parts.headers)?, parse_allow_late(&parts.uri)?);
+    // The trace needs the records of a waiting write, which is checked in its turn.
+    if parts.extensions.get::<WaitingRequest>().is_none() {
+        gateway.writes.check_capacity(key, body.len())?;
+    }
     let (write, _reservation) = if body.len() <= MAX_INLINE_PARSE_BYTES {
         (gateway.writes.parse_write(key, allow_late, &body), reservation)
     } else {
@@ -231,6 +235,9 @@ async fn collect_body(
     body: Body,
     total_bytes: &Arc<AtomicUsize>,
 ) -> Result<(Bytes, BodyReservation), Problem> {
+    let expected_bytes =
+        body.size_hint().exact().filter(|&byte_count| byte_count <= MAX_REQUEST_BYTES as u64);
+    let expected_bytes = expected_bytes.unwrap_or(0) as usize;
     let mut accepted =
         Some((Vec::new(), BodyReservation { total_bytes: total_bytes.clone(), byte_count: 0 }));
     let (mut chunks, mut byte_count) = (body.into_data_stream(), 0);
@@ -244,7 +251,16 @@ async fn collect_body(
         accepted.take_if(|(_, reservation)| {
             byte_count > MAX_REQUEST_BYTES || !reservation.add_bytes(chunk.len())
         });
+        if let Some((_, reservation)) = accepted.take_if(|_| chunk.len() == expected_bytes) {
+            // hyper keeps the connection only if the body is read to its end.
+            chunks.next().await;
+            return Ok((chunk, reservation));
+        }
         if let Some((bytes, _)) = &mut accepted {
+            if bytes.is_empty() {
+                // A stalled upload must not allocate much more than it has sent.
+                bytes.reserve_exact(expected_bytes.min(8 * byte_count));
+            }
             // A chunk pins a whole read buffer, however small it is.
             bytes.extend_from_slice(&chunk);
         }

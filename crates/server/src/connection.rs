@@ -26,6 +26,7 @@ use crate::disconnect::{DisconnectDetector, ResponseStage};
 use crate::hyper_exchange::{
     ExchangeInput, ReportInput, has_unsent_bytes, serve_exchange, wait_for_transmission,
 };
+use crate::intake::{record_socket_wait, sample_socket_wait};
 use crate::plain_request::{PlainRequest, encode_response, parse_plain_request};
 use crate::stall::StallDetector;
 use crate::truncation::Truncation;
@@ -83,6 +84,7 @@ pub(crate) async fn serve_connection<Answer: Future<Output = Response>>(
 ) -> Option<std::net::TcpStream> {
     let mut input_times = InputTimes::default();
     input_times.prepare_read(&stream);
+    let socket_wait = plain_path.and_then(|_| sample_socket_wait(&stream));
     // The first request has usually arrived. Waiting for the poller to say so would queue it a second time.
     let input =
         READ_BUFFER.with_borrow_mut(|buffer| (&stream).read(buffer).map(|count| buffer[..count].to_vec()));
@@ -96,8 +98,10 @@ pub(crate) async fn serve_connection<Answer: Future<Output = Response>>(
         is_configured: false,
         disconnect: DisconnectDetector::default(),
         budget: None,
+        idle_start_time: None,
     };
     if !connection.input.is_empty() {
+        socket_wait.into_iter().for_each(record_socket_wait);
         connection.input_times.record_read(
             &connection.stream,
             connection.input.len(),
@@ -147,6 +151,8 @@ struct Connection<'a> {
     disconnect: DisconnectDetector,
     /// Of the latest page or stream, whose bytes may still be unsent during a later exchange.
     budget: Option<ResponseBudget>,
+    /// While a server with a write route waits for a request. A pipelined one has not waited for the thread before that.
+    idle_start_time: Option<Instant>,
 }
 
 impl Connection<'_> {
@@ -156,7 +162,9 @@ impl Connection<'_> {
         plain_path: Option<&str>,
         answer: &(impl Fn(Request<Body>) -> Answer + Sync),
     ) -> Result<(), ConnectionEnd> {
-        let header_deadline = Instant::now() + IDLE_TIMEOUT;
+        let start_time = Instant::now();
+        let header_deadline = start_time + IDLE_TIMEOUT;
+        self.idle_start_time = (plain_path.is_some() && self.input.is_empty()).then_some(start_time);
         if self.input.is_empty() && !self.read_until(1, IDLE_TIMEOUT).await? {
             return Err(ConnectionEnd::Closed);
         }
@@ -275,8 +283,12 @@ impl Connection<'_> {
     }
 
     fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ConnectionEnd>> {
+        let mut socket_wait = None;
         if self.stream.poll_read_ready(context).is_ready() {
             self.input_times.prepare_read(&self.stream);
+            socket_wait = self
+                .idle_start_time
+                .and_then(|time| Some(sample_socket_wait(&self.stream)?.min(time.elapsed())));
         }
         READ_BUFFER.with_borrow_mut(|buffer| {
             let mut buffer = ReadBuf::new(buffer);
@@ -289,6 +301,8 @@ impl Connection<'_> {
             if result.is_err() || buffer.filled().is_empty() {
                 return Poll::Ready(Err(ConnectionEnd::Closed));
             }
+            self.idle_start_time = None;
+            socket_wait.into_iter().for_each(record_socket_wait);
             self.input.extend_from_slice(buffer.filled());
             self.input_times.record_read(&self.stream, buffer.filled().len(), buffer.capacity());
             Poll::Ready(Ok(()))

@@ -16,7 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wildgate_transport::{read_receive_idle_time, read_send_idle_time};
 
 use crate::arrival::REQUEST_READ_TIME;
-use crate::backlog::{BacklogLimiter, LISTEN_BACKLOG};
+use crate::backlog::{BacklogLimiter, LISTEN_BACKLOG, MAX_PROMPT_WAIT};
 use crate::connection::{ConnectionAdmission, configure_socket};
 use crate::half_close::{CLOSE_STATE, CloseState};
 use crate::stall::{CONNECTION_LOAD, ConnectionLoad};
@@ -107,6 +107,11 @@ pub(crate) async fn accept_connections<Task: Future<Output = Option<TcpStream>> 
             drop(unstarted.acquire_many(MAX_UNSTARTED_COUNT as u32 / 2).await);
         }
         let stream = accept_stream(&listener, &mut limiter).await;
+        if !limiter.has_prompt_accept()
+            && read_send_idle_time(&stream).is_some_and(|wait| wait <= MAX_PROMPT_WAIT)
+        {
+            limiter.record_prompt_accept();
+        }
         if let Some(backlog) = limiter.record_accept(Instant::now()) {
             SockRef::from(listener.get_ref()).listen(backlog)?;
         }
@@ -167,7 +172,7 @@ async fn accept_stream(listener: &AsyncFd<TcpListener>, limiter: &mut BacklogLim
     let mut accept = |listener: &TcpListener| {
         let result = accept_with(listener, SocketFlags::NONBLOCK | SocketFlags::CLOEXEC);
         if matches!(result, Err(Errno::WOULDBLOCK)) {
-            limiter.record_empty_queue();
+            limiter.record_prompt_accept();
         }
         Ok(result?)
     };

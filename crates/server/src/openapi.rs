@@ -45,7 +45,7 @@ struct RootApi;
      content_type = "application/problem+json", body = Problem),
     (status = 422, description = "The key was used with other records, or a draw names a round that is due",
      content_type = "application/problem+json", body = Problem),
-    (status = 429, description = "The queue is full", headers(("Retry-After" = u32, description = "Seconds")),
+    (status = 429, description = "The gateway is overloaded, or its queue is full", headers(("Retry-After" = u32, description = "Seconds")),
      content_type = "application/problem+json", body = Problem),
     (status = 504, description = "The result is unknown",
      content_type = "application/problem+json", body = Problem),

@@ -174,5 +174,7 @@ fn admit_forwarded_write(
             false => return Err(ForwardOutcome::Failed(admitter.describe_missing_lease())),
         }
     }
+    let key = write.request.idempotency_key.as_deref();
+    admitter.check_capacity(key, write.request.count_bytes()).map_err(ForwardOutcome::Failed)?;
     admitter.admit_local_write(write).map_err(ForwardOutcome::Failed)
 }
