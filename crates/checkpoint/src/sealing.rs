@@ -5,7 +5,8 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, ensure};
+use anyhow::ensure;
+use wildgate_node::disk_space::read_free_bytes;
 use wildgate_storage::{LogReader, Rotation, SharedLog};
 use wildgate_types::{Height, History, OFFERED_CHECKPOINT_COUNT, Peer};
 
@@ -56,12 +57,10 @@ impl SealSchedule {
 
 /// Sealing copies the active file. A node that filled the disk with that would stop the validators that share it.
 fn check_free_space(directory: &Path, limits: &SegmentLimits, reader: &LogReader) -> anyhow::Result<()> {
-    let statistics = rustix::fs::statvfs(directory).context("cannot read the free disk space")?;
     let (free_bytes, required_bytes) =
-        (statistics.f_bavail * statistics.f_frsize, limits.estimate_bytes(reader.measure_unsealed()));
-    // Some file systems report no sizes.
+        (read_free_bytes(directory).unwrap_or(u64::MAX), limits.estimate_bytes(reader.measure_unsealed()));
     ensure!(
-        free_bytes >= required_bytes || statistics.f_blocks == 0,
+        free_bytes >= required_bytes,
         "the disk has {free_bytes} free bytes, and the nodes' copies may take {required_bytes}"
     );
     Ok(())

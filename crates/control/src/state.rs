@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use wildgate_node::{ConfirmedBlock, NodeReport};
 use wildgate_types::{Behavior, Digest, Height, Tuning, ValidatorIndex, View};
 
+use crate::DiskUsage;
 use crate::fault::FaultRecord;
 use crate::role::Role;
 use crate::scenario::Scenario;
@@ -36,6 +37,8 @@ pub struct NetworkState {
     pub lost_validators: BTreeSet<u16>,
     /// The block up to which a running gateway has verified the most records.
     pub confirmed_block: Option<ConfirmedBlock>,
+    /// `None` until the data directory has been measured, and on a file system that states no size.
+    pub disk: Option<DiskUsage>,
 }
 
 impl NetworkState {

@@ -141,6 +141,10 @@ impl LogSource for Gateway {
         counters
     }
 
+    fn get_directory(&self) -> Option<std::path::PathBuf> {
+        Some(self.log.get_reader()?.get_directory().to_owned())
+    }
+
     fn get_write_latency(&self) -> Option<&LatencyHistogram> {
         Some(&self.write_latency)
     }

@@ -6,6 +6,7 @@ mod app_recorder;
 pub mod boot_id;
 pub mod data_dir;
 pub mod directive_barrier;
+pub mod disk_space;
 pub mod heap;
 mod host_resolver;
 mod http_client;

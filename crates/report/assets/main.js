@@ -34,6 +34,7 @@ function renderFigures(snapshot) {
     ["Latency p99", formatNumber(recent.latency_p99_ms, " ms")],
     ["Failed writes", failedText, failedText !== "0"],
     ["Beacon", recent.beacon?.replace("_", " ") ?? "–", recent.beacon === "missing"],
+    ["Disk full in", snapshot.disk?.remaining_time ?? "–", snapshot.disk?.is_low],
   ];
   const createFigure = ([name, value, isBad]) =>
     createElement(

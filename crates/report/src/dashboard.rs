@@ -51,6 +51,8 @@ const CHART_WINDOW_MS: u64 = 120_000;
 const MIN_CHART_WINDOW_MS: u64 = 30_000;
 /// The headline figures cover this many samples.
 const RECENT_SAMPLE_COUNT: usize = 3;
+/// The page highlights a disk that is full sooner.
+const LOW_DISK_TIME: std::time::Duration = std::time::Duration::from_secs(3_600);
 const ENDED_FAULT_COUNT: usize = 20;
 
 /// `GET /` and `/assets/*`. They hold no data, so they need no token.
@@ -157,6 +159,10 @@ pub fn render_snapshot(sampler: &Sampler, state: &NetworkState, timeline: Timeli
         "elapsed_ms": now_ms,
         "health": health,
         "committed_height": state.committed_height,
+        "disk": state.disk.map(|disk| json!({
+            "remaining_time": disk.describe_remaining_time(),
+            "is_low": disk.is_full_within(LOW_DISK_TIME),
+        })),
         "view": state.view,
         "leader": state.leader,
         "voter_count": count_voters(state),

@@ -54,7 +54,7 @@ pub use guard::{check_bearer_token, require_control_token};
 pub use half_close::check_delivery;
 pub use index::ChainIndex;
 pub use intake::is_thread_overloaded;
-pub use metrics::LatencyHistogram;
+pub use metrics::{LatencyHistogram, build_metrics_response};
 pub use openapi::build_openapi_document;
 pub use query::{DEFAULT_PAGE_LIMIT, QueryParameters};
 pub use read_trace::{ReadCursor, trace_app_reads};

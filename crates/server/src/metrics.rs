@@ -1,11 +1,15 @@
 //! The contents of `/metrics`. A registry exists only during a request, so it costs a validator no memory.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
 use prometheus::{
     Histogram, HistogramOpts, IntCounter, IntGauge, Opts, Registry, TextEncoder, exponential_buckets,
 };
+use wildgate_api::Problem;
 
 /// Upper bounds grow from 2 ms to about 2 minutes.
 const BOUND_COUNT: usize = 43;
@@ -30,8 +34,32 @@ impl LatencyHistogram {
     }
 }
 
+/// The responses of this process, by status code.
+static RESPONSE_COUNTS: [AtomicU64; 600] = [const { AtomicU64::new(0) }; 600];
+
+pub(crate) fn count_response(response: &Response) {
+    if let Some(count) = RESPONSE_COUNTS.get(usize::from(response.status().as_u16())) {
+        count.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+/// Adds the counts of this process's responses to `counters`.
+pub fn build_metrics_response(
+    gauges: &[(&str, u64)],
+    mut counters: BTreeMap<String, u64>,
+    write_latency: Option<&LatencyHistogram>,
+) -> Result<Response, Problem> {
+    let counts = RESPONSE_COUNTS.iter().map(|count| count.load(Ordering::Relaxed)).enumerate();
+    counters.extend(
+        counts.filter(|&(_, count)| count > 0).map(|(status, count)| (format!("responses.{status}"), count)),
+    );
+    let text = render_metrics(gauges, &counters, write_latency)
+        .map_err(|error| Problem::new(StatusCode::INTERNAL_SERVER_ERROR, error))?;
+    Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text).into_response())
+}
+
 /// The part of a counter's name after the first `.` becomes the label `name`.
-pub(crate) fn render_metrics(
+fn render_metrics(
     gauges: &[(&str, u64)],
     counters: &BTreeMap<String, u64>,
     write_latency: Option<&LatencyHistogram>,

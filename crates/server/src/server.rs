@@ -21,6 +21,7 @@ use wildgate_node::HttpAccess;
 
 use crate::connection::{ConnectionAdmission, serve_connection};
 use crate::listener::{Placement, accept_connections};
+use crate::metrics::count_response;
 use crate::{event_source, guard};
 
 const MAX_REJECTION_BYTES: usize = 16 << 10;
@@ -74,7 +75,7 @@ async fn serve_routes<Answer: Future<Output = Response> + Send + 'static>(
     let serve_stream = move |stream, admission, placement: Placement| {
         let server = server.clone();
         async move {
-            let answer = |request| server.dispatch_request(request, admission);
+            let answer = |request| server.dispatch_request(request, admission).inspect(count_response);
             serve_connection(stream, admission, plain_path, answer, || placement.should_move()).await
         }
     };

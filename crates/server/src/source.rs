@@ -71,6 +71,11 @@ pub trait LogSource: History + Send + Sync + 'static {
         Vec::new()
     }
 
+    /// The node's own directory, whose size `/metrics` shows.
+    fn get_directory(&self) -> Option<std::path::PathBuf> {
+        None
+    }
+
     fn get_write_latency(&self) -> Option<&LatencyHistogram> {
         None
     }

@@ -77,6 +77,10 @@ impl LogReader {
         Arc::ptr_eq(&file, &self.get_file()).then_some(damage)
     }
 
+    pub fn get_directory(&self) -> &Path {
+        &self.0.sealed.directory
+    }
+
     /// A random number that only this log and its copies have.
     pub fn get_salt(&self) -> u32 {
         self.get_file().frames.salt

@@ -52,6 +52,7 @@ pub(crate) async fn serve_control(supervisor: Arc<Supervisor>, listener: TcpList
     let network_routes = Router::new()
         .route("/v1/network", get(get_network))
         .route("/v1/findings", get(crate::findings::get_findings))
+        .route("/metrics", get(crate::metrics::get_metrics))
         .route("/v1/trace", get(get_trace))
         .route("/v1/timeline", get(get_timeline))
         .route("/v1/faults", get(list_faults).post(start_fault).delete(heal_network))

@@ -61,6 +61,7 @@ async fn serve_as_supervisor() -> Result<()> {
     let result = tokio::select! {
         result = supervisor.run_network(restore_summary, request.election_delay) => result,
         result = control::serve_control(Arc::clone(&supervisor), listener) => result,
+        never = supervisor.monitor_disk() => match never {},
         _ = signals.receive_signal() => Ok(()),
         () = launcher.wait_for_close() => Ok(()),
         () = supervisor.stop_requested.notified() => Ok(()),
@@ -210,6 +211,7 @@ async fn prepare_supervisor(
         state: Mutex::new(state),
         protocol_advanced: Notify::new(),
         sampler: OnceLock::new(),
+        disk_usage: Default::default(),
         stop_requested: Notify::new(),
         phase: watch::Sender::new(LifecyclePhase::Launching),
     });

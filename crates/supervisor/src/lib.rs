@@ -10,6 +10,7 @@ mod audit_lease;
 mod control;
 mod controller;
 mod dashboard;
+mod disk_monitor;
 mod failure_logs;
 mod fault_commands;
 mod findings;
@@ -18,6 +19,7 @@ mod gateway_ownership;
 mod launch;
 mod launch_progress;
 mod limits;
+mod metrics;
 mod modification_times;
 mod node;
 mod openapi;
@@ -63,6 +65,7 @@ struct Supervisor {
     /// Starts when this machine is first the controller of a ready network.
     sampler: OnceLock<wildgate_report::Sampler>,
     trace: trace::TraceCollector,
+    disk_usage: Mutex<Option<wildgate_control::DiskUsage>>,
     stop_requested: Notify,
     phase: watch::Sender<LifecyclePhase>,
 }

@@ -134,6 +134,7 @@ impl Supervisor {
             healed_hostility: state.plan.healed_hostility.clone(),
             lost_validators: state.plan.lasting.list_lost(),
             confirmed_block: confirmations.max(),
+            disk: *self.disk_usage.lock(),
         }
     }
 

@@ -172,6 +172,10 @@ impl LogSource for ShardSource {
         )]
     }
 
+    fn get_directory(&self) -> Option<std::path::PathBuf> {
+        Some(self.validator.reader.get_directory().to_owned())
+    }
+
     fn get_editor(&self) -> Option<Arc<dyn ResponseEditor>> {
         let forger = self.validator.forger.lock().clone()?;
         Some(Arc::new(ForgingEditor(forger)))

@@ -4,7 +4,7 @@ use std::io;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use wildgate_control::{LaunchOptions, LaunchedNetwork, NetworkDescriptor, StopSignals};
+use wildgate_control::{DiskUsage, LaunchOptions, LaunchedNetwork, NetworkDescriptor, StopSignals};
 
 use crate::arguments::{DataDirArguments, LaunchArguments};
 use crate::blocking_stream::BlockingStream;
@@ -51,12 +51,15 @@ pub async fn run_up(arguments: Arguments) -> Result<ExitCode> {
     network.get_restore_summary().inspect(|summary| print_diagnostic(summary));
     let descriptor = network.get_descriptor().clone();
     let has_rendezvous = launch.machines.machine_count.is_some();
+    let disk = network.get_initial_state().disk;
     if detach {
         network.detach_supervisor().await?;
-        return output
-            .print_result(&descriptor, describe_network(&descriptor, has_rendezvous, "`wildgate down`"));
+        return output.print_result(
+            &descriptor,
+            describe_network(&descriptor, disk, has_rendezvous, "`wildgate down`"),
+        );
     }
-    output.print_result(&descriptor, describe_network(&descriptor, has_rendezvous, "Ctrl-C"))?;
+    output.print_result(&descriptor, describe_network(&descriptor, disk, has_rendezvous, "Ctrl-C"))?;
     tokio::select! {
         result = network.wait_for_exit() => result?,
         () = wait_for_stop => network.stop().await?,
@@ -64,9 +67,15 @@ pub async fn run_up(arguments: Arguments) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn describe_network(descriptor: &NetworkDescriptor, has_rendezvous: bool, stop_method: &str) -> String {
+fn describe_network(
+    descriptor: &NetworkDescriptor,
+    disk: Option<DiskUsage>,
+    has_rendezvous: bool,
+    stop_method: &str,
+) -> String {
     let NetworkDescriptor { seed, gateway_url, dashboard_url, validators, machines, .. } = descriptor;
     let hostile_count = validators.iter().filter(|validator| !validator.behaviors.is_empty()).count();
+    let disk_line = disk.map_or(String::new(), |disk| format!("\n  Disk       {disk}"));
     let headline = match machines.len() {
         1 => "The network is ready".into(),
         count if has_rendezvous => format!("The network is ready on {count} machines"),
@@ -74,7 +83,7 @@ fn describe_network(descriptor: &NetworkDescriptor, has_rendezvous: bool, stop_m
     };
     format!(
         "{headline}: {} validators, {hostile_count} hostile, seed {seed}.\n  Gateway    {gateway_url}\n  \
-         Dashboard  {dashboard_url}\nStop it with {stop_method}.",
+         Dashboard  {dashboard_url}{disk_line}\nStop it with {stop_method}.",
         validators.len()
     )
 }

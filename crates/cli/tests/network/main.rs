@@ -9,6 +9,7 @@ mod client_commands;
 mod connections;
 mod data_directory;
 mod directory_changes;
+mod disk_usage;
 mod draws;
 mod embedded_client;
 mod fault_control;

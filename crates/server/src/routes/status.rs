@@ -2,13 +2,13 @@
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::{StatusCode, header};
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use wildgate_api::{Problem, Status};
+use wildgate_node::disk_space::{measure_directory, read_free_bytes};
 use wildgate_node::get_unix_time_ms;
 
 use crate::build_openapi_document;
-use crate::metrics::render_metrics;
+use crate::metrics::build_metrics_response;
 use crate::reader::ReadState;
 use crate::scheduler::ReadSize;
 
@@ -75,9 +75,14 @@ pub(super) async fn get_metrics(State(reader): State<ReadState>) -> Result<Respo
         ("view_attempt", status.view.attempt.into()),
     ];
     gauges.extend(reader.source.list_gauges());
-    let text = render_metrics(&gauges, &reader.source.list_counters(), reader.source.get_write_latency())
-        .map_err(|error| Problem::new(StatusCode::INTERNAL_SERVER_ERROR, error))?;
-    Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text).into_response())
+    if let Some(directory) = reader.source.get_directory() {
+        let measure = move || (measure_directory(&directory), read_free_bytes(&directory));
+        let (used_bytes, free_bytes) =
+            tokio::task::spawn_blocking(measure).await.map_err(Problem::create_unavailable)?;
+        gauges.push(("disk_used_bytes", used_bytes));
+        gauges.extend(free_bytes.map(|bytes| ("disk_free_bytes", bytes)));
+    }
+    build_metrics_response(&gauges, reader.source.list_counters(), reader.source.get_write_latency())
 }
 
 pub(super) async fn list_timed_out_views(State(reader): State<ReadState>) -> Result<Response, Problem> {

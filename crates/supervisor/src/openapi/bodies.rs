@@ -99,6 +99,7 @@ pub(super) struct NetworkStateBody {
     faults: Vec<FaultRecordBody>,
     /// The validators that have lost their state and do not vote again yet.
     lost_validators: Vec<i32>,
+    disk: Option<wildgate_control::DiskUsage>,
 }
 
 #[derive(JsonSchema)]
