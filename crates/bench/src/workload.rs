@@ -132,8 +132,9 @@ impl RecordWriter<'_> {
         let Self { generator, rng, body } = self;
         let (table, [id_high, id_low]) = (rng.sample(&generator.tables) as u64 + 1, rng.random());
         append_text!(body, r#"{"kind":""#, kind, r#"","key":"table/"#, table);
-        // A draw on the table's key would make that table's bets and later draws findings of `wildgate run`.
-        if kind == "card_draw" {
+        // A draw on the table's key makes that table's bets and later draws findings of `wildgate run`.
+        // Real games use that key, and the checker's work for it is part of their load.
+        if kind == "card_draw" && generator.workload != Workload::Game {
             append_text!(body, "/", Hex(id_low));
         }
         append_text!(body, r#"","data":{"id":""#, generator.get_tag(), Hex(id_high), Hex(id_low));

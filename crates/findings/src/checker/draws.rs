@@ -15,6 +15,7 @@ use super::bets::{Bet, report_late_bets};
 use super::context::Context;
 use super::exchange::{Bounds, End, Exchange, Read, Route};
 use super::hash_value;
+use super::overlaps::{MAX_HAND_DRAW_COUNT, Overlap};
 use super::packed_draws::PackedDraws;
 use super::report::Report;
 use super::saved_draw::{DISCONNECT_DELAY_US, LoggedRecord, Readiness, SavedDraw, Successor, Waits};
@@ -62,7 +63,9 @@ impl ScopeDraws {
 /// What outlasts the draws of a scope.
 #[derive(Default)]
 struct ScopeHistory {
-    draw_count: u64,
+    draw_count: u32,
+    /// Whether it has an entry in `overlaps`.
+    has_overlap: bool,
     /// The latest time at which a draw that has expired became ready.
     expired_ready_us: u64,
 }
@@ -79,6 +82,7 @@ pub(super) struct DrawTable {
     histories: HashMap<u64, ScopeHistory>,
     /// The bets that may precede the `expired_ready_us` of their scope.
     old_bets: Vec<Bet>,
+    overlaps: Vec<Overlap>,
     /// The keys in `draws` and `packs`.
     pending_by_round: HashMap<u64, Vec<u64>>,
     ready_rounds: HashMap<u64, Readiness>,
@@ -229,28 +233,73 @@ impl DrawTable {
                 position,
                 height: saved.receipt.height,
             };
-            if context.settings.is_bet(summary)
-                && let Some(scope) = identify_scope(summary)
+            let is_draw = summary.draw.is_some()
+                && !context.settings.is_ignored_kind(&summary.kind)
+                && !self.draws.contains_key(&position);
+            let is_bet = context.settings.is_bet(summary);
+            let scope = (is_draw || is_bet).then(|| identify_scope(summary)).flatten();
+            if scope.is_some_and(|scope| self.check_overlap(scope, is_draw, create_record, context)) {
+                if is_draw {
+                    self.check_draw_id(summary, position, create_record);
+                }
+                continue;
+            }
+            if is_bet
+                && let Some(scope) = scope
+                && (self.histories.contains_key(&scope) || self.unlocated.contains_key(&scope))
             {
                 self.unpack_scope(scope);
-                if self.scopes.contains_key(&scope)
-                    || self.unlocated.contains_key(&scope)
-                    || self.histories.contains_key(&scope)
-                {
-                    self.add_bet(scope, Bet::new(create_record(), saved, attempts));
-                }
+                self.add_bet(scope, Bet::new(create_record(), saved, attempts));
             }
-            if summary.draw.is_some()
-                && !context.settings.is_ignored_kind(&summary.kind)
-                && !self.draws.contains_key(&position)
-                && self.pack_draw((position, summary), saved, attempts, &mut pack_key).is_none()
-            {
+            if is_draw && self.pack_draw((position, summary), saved, attempts, &mut pack_key).is_none() {
                 let (exchange, index) = saved.exchange.retain_record(index);
                 self.add_draw(LoggedRecord { exchange, index, ..create_record() }, saved, attempts);
             }
         }
         pack_key.and_then(|key| self.packs.get_mut(&key)).into_iter().for_each(PackedDraws::release_capacity);
         self.locate_draws(saved.exchange);
+    }
+
+    /// Whether the hands of the scope `id` overlap under load, with this record or an earlier one.
+    fn check_overlap(
+        &mut self,
+        id: u64,
+        is_draw: bool,
+        create_record: impl FnOnce() -> LoggedRecord,
+        context: &Context,
+    ) -> bool {
+        let is_large = self.is_large();
+        let Some(history) = self.histories.get_mut(&id) else { return false };
+        // With `scope`, a late bet is proven however many draws its hand has.
+        let has_provable_bets = !context.settings.scope.is_empty();
+        if !history.has_overlap
+            && is_large
+            && (is_draw || !has_provable_bets)
+            && history.draw_count + u32::from(is_draw) > MAX_HAND_DRAW_COUNT
+            && let Some(scope) = self.scopes.get(&id).filter(|scope| !scope.pending.is_empty())
+        {
+            history.has_overlap = true;
+            history.draw_count += u32::from(is_draw);
+            self.overlaps.push(Overlap::new(&create_record()));
+            for position in scope.list_positions(0).filter(|_| !has_provable_bets) {
+                self.draws.entry(position).and_modify(|draw| draw.bets = Vec::new());
+            }
+        }
+        history.has_overlap
+    }
+
+    fn check_draw_id(
+        &mut self,
+        summary: &RecordSummary,
+        position: u64,
+        create_record: impl FnOnce() -> LoggedRecord,
+    ) {
+        let first_position = *self.first_positions.entry(hash_purpose(summary)).or_insert(position);
+        if first_position != position {
+            self.unpack_draws(first_position);
+            let first = self.draws.get(&first_position).map(|draw| draw.record.clone());
+            self.repeated_ids.push((first_position, first, create_record()));
+        }
     }
 
     fn is_large(&self) -> bool {
@@ -313,12 +362,7 @@ impl DrawTable {
 
     fn add_draw(&mut self, record: LoggedRecord, saved: &SavedWrite, attempts: &AttemptTable) {
         let (summary, position, round) = (record.get_summary(), record.position, record.get_draw().round);
-        let first_position = *self.first_positions.entry(hash_purpose(summary)).or_insert(position);
-        if first_position != position {
-            self.unpack_draws(first_position);
-            let first = self.draws.get(&first_position).map(|draw| draw.record.clone());
-            self.repeated_ids.push((first_position, first, record.clone()));
-        }
+        self.check_draw_id(summary, position, || record.clone());
         let (first_attempt, earlier_writes) = attempts.find_first_attempts(saved, summary);
         let earlier_attempts =
             earlier_writes.iter().chain([&saved.write]).filter_map(|write| write.deferred_attempt.as_ref());
@@ -519,6 +563,7 @@ impl DrawTable {
             );
         }
         self.old_bets.iter().for_each(|bet| bet.report_expired_draw(report));
+        self.overlaps.iter().for_each(|overlap| overlap.report_finding(report));
         for pack in self.packs.values().filter(|pack| pack.may_be_abandoned()) {
             pack.decode_draws().all(|draw| draw.report_abandonment(report));
         }
@@ -534,7 +579,7 @@ impl DrawTable {
                 let history =
                     identify_scope(draw.record.get_summary()).and_then(|id| self.histories.get(&id));
                 // A proven redraw belongs to the same hand.
-                let own_count = 1 + u64::from(matches!(redraw, Some((None, _))));
+                let own_count = 1 + u32::from(matches!(redraw, Some((None, _))));
                 report_late_bets(draw, history.is_some_and(|history| history.draw_count > own_count), report);
             }
             if draw.successor.is_none() {

@@ -12,6 +12,7 @@ mod draw_retries;
 mod draws;
 mod exchange;
 mod lost_writes;
+mod overlaps;
 mod packed_draws;
 mod recent_records;
 mod report;

@@ -391,3 +391,19 @@ fn packing_the_draws_of_random_batches_changes_no_finding() {
     }
     assert_eq!(names, [RepeatedDrawId, Redraw, BetAfterDraw, AbandonedDraw].into());
 }
+
+#[test]
+fn key_with_overlapping_hands_under_load_has_one_suspected_finding_and_its_ids_are_still_checked() {
+    let mut trace = Trace::new();
+    let create_other = |index: u32| change_field(create_draw("a", 3), "/key", json!(index.to_string()));
+    trace.save_records(None, &Vec::from_iter((0..10_000).map(create_other)));
+    for hand in 0..1_000 {
+        trace.save_record(create_draw(&hand.to_string(), 3));
+        trace.advance_time(1);
+        trace.save_record(create_bet("t", hand));
+    }
+    trace.save_record(create_draw("999", 3));
+    let mut findings = trace.finish_app();
+    findings.sort_by_key(|(_, _, positions)| positions[0]);
+    assert_eq!(findings, [(Suspected, Redraw, vec![10_004]), (Proven, RepeatedDrawId, vec![11_998, 12_000])]);
+}
