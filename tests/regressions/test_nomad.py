@@ -1,5 +1,6 @@
 """`--launcher nomad` on a real Nomad cluster. Its agents run on loopback addresses in the test's network namespace."""
 
+import contextlib
 import json
 import shutil
 import signal
@@ -12,7 +13,7 @@ from harness.conditions import require_setup, wait_until
 from harness.connections import send_request
 from harness.fleet import APP_COMMAND, TOKEN_VARIABLE, Fleet, wait_for_exits
 from harness.namespaces import run_ip_commands
-from harness.processes import list_process_tree, read_stat_fields, run_tool, send_signal, start_process
+from harness.processes import list_process_tree, run_tool, send_signal, start_process
 
 pytestmark = pytest.mark.needs("root", "nomad", "setpriv")
 
@@ -49,6 +50,15 @@ def create_agent_configuration(directory, index):
     return configuration | {"client": client, "plugin": {"raw_exec": {"config": {"enabled": True}}}}
 
 
+def list_pids_by_command(prefix):
+    pids = []
+    for path in Path("/proc").glob("[0-9]*/cmdline"):
+        with contextlib.suppress(OSError):
+            if path.read_bytes().startswith(prefix.encode()):
+                pids.append(int(path.parent.name))
+    return pids
+
+
 class NomadCluster(Fleet):
     def __init__(self, stack, tmp_path, public_directory):
         super().__init__(stack, tmp_path)
@@ -83,21 +93,14 @@ class NomadCluster(Fleet):
 
     def list_join_pids(self):
         """Those of this cluster's tasks."""
-        pids = []
-        for path in Path("/proc").glob("[0-9]*/cmdline"):
-            try:
-                pids += [int(path.parent.name)] * path.read_bytes().startswith(f"{self.binary}\0join\0".encode())
-            except OSError:
-                continue
-        return pids
+        return list_pids_by_command(f"{self.binary}\0join\0")
 
     def list_task_pids(self):
         return [pid for join_pid in self.list_join_pids() for pid in list_process_tree(join_pid)]
 
     def kill_tasks(self):
-        """An agent leaves its tasks and their executors running when it stops."""
-        executor_pids = [int(fields[1]) for pid in self.list_join_pids() if (fields := read_stat_fields(pid))]
-        send_signal([*self.list_task_pids(), *executor_pids], signal.SIGKILL)
+        """An agent leaves its tasks, executors and log monitors running when it stops."""
+        send_signal([*self.list_task_pids(), *list_pids_by_command(f"{self.agent_directory}/")], signal.SIGKILL)
 
     def start_run(self, machine_count, *options):
         arguments = ["run", "--json", "--launcher", "nomad", "--machines", machine_count, "--validators", 8, *options]
