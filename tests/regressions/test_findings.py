@@ -121,7 +121,6 @@ def test_gateway_that_stays_down_loses_no_answered_retry(network):
     assert wait_until(lambda: count_findings() == ({}, 0), 10)
 
 
-@pytest.mark.parametrize("base_scenario", [""], ids=["equal_records"])
 def test_false_duplicate_write_after_32_reads(start_run):
     """The app reads its key before every attempt, and sends a bet only while fewer than 45 are saved."""
     run = start_run('preset = "app-suite"')
