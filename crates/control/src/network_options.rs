@@ -290,6 +290,8 @@ mod tests {
         let options = NetworkOptions { scenario: Some("app-suite".to_owned()), ..NetworkOptions::default() };
         let mut stored = options.create_scenario().unwrap();
         options.check_resume(&stored, Path::new("data"), false).unwrap();
+        const SEEDED_FAULT_COUNT: usize = 3;
+        stored.faults.truncate(stored.faults.len() - SEEDED_FAULT_COUNT);
         stored
             .faults
             .retain(|fault| !["save_late", "delay_receipt"].contains(&&*fault.get_type().to_string()));
