@@ -11,7 +11,7 @@ use wildgate_client::{ProducerPhase, WriteError};
 use wildgate_node::ConfirmedBlock;
 use wildgate_node::node_process::StorageDamage;
 use wildgate_server::{Readiness, Store};
-use wildgate_types::{Block, CommitProof, Height, History};
+use wildgate_types::{CommitProof, Height, History};
 
 use crate::state::Gateway;
 
@@ -78,11 +78,15 @@ pub(crate) async fn fetch_missing_payloads(gateway: Arc<Gateway>, is_tail: bool)
         // Until the gateway is ready, the indexer fetches what it needs first.
         let is_ready = *gateway.chain_index.read_readiness() == Readiness::Ready;
         let tail_start = gateway.chain_index.get_committed_height().0.saturating_sub(TAIL_HEIGHT_COUNT) + 1;
-        let (first_height, end_height) = if is_tail { (tail_start, u64::MAX) } else { (1, tail_start) };
-        let is_in_range = |block: &Block| block.get_height().0 < end_height;
+        let fetch_payloads = async || match is_tail {
+            true => gateway.payloads.fetch_tail(Height(tail_start)).await,
+            false => {
+                gateway.payloads.fetch_missing(Height(1), |block| block.get_height().0 < tail_start).await
+            }
+        };
         if is_needed
             && is_ready
-            && let Err(error) = gateway.payloads.fetch_missing(Height(first_height), is_in_range).await
+            && let Err(error) = fetch_payloads().await
         {
             tracing::warn!("the local log is incomplete: {error:#}");
         }

@@ -10,8 +10,9 @@ use std::time::{Duration, Instant};
 use anyhow::Context as _;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 use wildgate_client::shards::FetchedBlock;
 use wildgate_client::{Client, Commit};
 use wildgate_node::progress::report_progress;
@@ -25,6 +26,8 @@ use crate::local_log::{LocalLog, build_data_record};
 const READER_LIFETIME: Duration = Duration::from_secs(10);
 /// The payloads that are being fetched for readers, in total. A larger block is fetched alone.
 const MAX_FETCH_BYTES: usize = 32 << 20;
+/// A reader waits this long for `fetch_tail`, whose group may also have an unavailable block.
+const MAX_TAIL_WAIT: Duration = Duration::from_secs(2);
 
 pub(crate) struct PayloadStore {
     committee: Arc<Committee>,
@@ -34,6 +37,8 @@ pub(crate) struct PayloadStore {
     pub thread_count: usize,
     /// Make the readers of one missing block share a fetch.
     fetch_locks: Mutex<BTreeMap<Height, Arc<tokio::sync::Mutex<()>>>>,
+    /// The blocks that `fetch_tail` is fetching.
+    tail_heights: watch::Sender<BTreeSet<Height>>,
     fetch_budget: Semaphore,
     fetched_block_count: AtomicU64,
     /// When a reader last met a missing payload.
@@ -43,13 +48,14 @@ pub(crate) struct PayloadStore {
 impl PayloadStore {
     pub fn new(committee: Arc<Committee>, client: Client, log: Arc<LocalLog>, thread_count: usize) -> Self {
         let fetch_budget = Semaphore::new(MAX_FETCH_BYTES);
-        let (fetch_locks, fetched_block_count, last_miss_time) = Default::default();
+        let (fetch_locks, tail_heights, fetched_block_count, last_miss_time) = Default::default();
         Self {
             committee,
             client,
             log,
             thread_count,
             fetch_locks,
+            tail_heights,
             fetch_budget,
             fetched_block_count,
             last_miss_time,
@@ -90,6 +96,8 @@ impl PayloadStore {
     /// Unlike `load_batch`, it does not make the gateway fetch the rest of the log for a reader.
     pub async fn fetch_payload(&self, height: Height, batch_index: usize) -> anyhow::Result<Blob> {
         let _guard = self.get_fetch_lock(height).lock_owned().await;
+        let mut tail_heights = self.tail_heights.subscribe();
+        _ = timeout(MAX_TAIL_WAIT, tail_heights.wait_for(|heights| !heights.contains(&height))).await;
         if let Some(payload) = self.log.read_payload(height, batch_index) {
             return Ok(payload);
         }
@@ -101,6 +109,19 @@ impl PayloadStore {
         let (group, _) = self.store_group(group).await?;
         let payload = group.into_iter().flat_map(|fetched| fetched.payloads).nth(batch_index);
         payload.with_context(|| format!("the block at height {height} has no batch {batch_index}"))
+    }
+
+    /// `fetch_missing` for the blocks that readers are likely to need now, so that each is fetched once. One task calls it.
+    pub async fn fetch_tail(&self, first_height: Height) -> anyhow::Result<()> {
+        let claim_block = |block: &Block| {
+            let height = block.get_height();
+            let has_reader =
+                self.fetch_locks.lock().get(&height).is_some_and(|lock| Arc::strong_count(lock) > 1);
+            !has_reader && self.tail_heights.send_if_modified(|heights| heights.insert(height))
+        };
+        let result = self.fetch_missing(first_height, claim_block).await;
+        self.tail_heights.send_modify(BTreeSet::clear);
+        result
     }
 
     /// Fetches and stores the payloads that the log lacks, from `first_height` up to its current end, of the
@@ -148,6 +169,9 @@ impl PayloadStore {
             (group, draw_rounds, write_result)
         })
         .await?;
+        for fetched in &group {
+            self.tail_heights.send_if_modified(|heights| heights.remove(&fetched.block.get_height()));
+        }
         self.fetched_block_count.fetch_add(group.len() as u64, Ordering::Relaxed);
         // The gateway that wrote these draws may be gone.
         for round in draw_rounds {

@@ -1,6 +1,5 @@
 //! The in-memory index of a committed chain that the read routes share.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +8,7 @@ use tokio::sync::{Notify, watch};
 use wildgate_api::Problem;
 use wildgate_beacon::BeaconLedger;
 use wildgate_types::{
-    Block, ChainTotals, Committee, Height, PageStore, Position, Round, ValidatorIndex, View,
+    Block, ChainTotals, Committee, Height, PageStore, Position, Round, Span, ValidatorIndex, View,
 };
 
 use crate::signer_counts::SignerCounts;
@@ -141,9 +140,9 @@ impl ChainIndex {
         (state.get_committed_height(), state.get_record_count())
     }
 
-    /// A few heights, among which is that of the block that contains `position`.
-    pub(crate) fn find_record_heights(&self, position: Position) -> Option<RangeInclusive<u64>> {
-        self.read_state().totals.find_record_heights(position)
+    /// The span that contains `position`.
+    pub(crate) fn find_span(&self, position: Position) -> Option<Span> {
+        self.read_state().totals.find_span(position)
     }
 
     /// The first height after `height` whose span contains a draw.
@@ -223,12 +222,13 @@ mod tests {
                 beacon_entries: Vec::new(),
                 batches: vec![SignedBatchHeader { header, signature: ByteArray::default() }],
             });
-            assert_eq!(index.find_record_heights(Position(2 * height - 1)).unwrap().last(), Some(height));
-            assert_eq!(index.find_record_heights(Position(2 * height)), None);
+            assert_eq!(index.find_span(Position(2 * height - 1)).unwrap().heights.last(), Some(height));
+            assert!(index.find_span(Position(2 * height)).is_none());
             assert_eq!(index.find_next_draw_candidate(Height(height)), None);
         }
         assert!((0..1_200).all(|position| {
-            index.find_record_heights(Position(position)).unwrap().contains(&(position / 2 + 1))
+            let Span { heights, positions } = index.find_span(Position(position)).unwrap();
+            heights.contains(&(position / 2 + 1)) && positions == (2 * heights.start - 2..2 * heights.end - 2)
         }));
         let candidates =
             std::iter::successors(Some(Height(0)), |&height| index.find_next_draw_candidate(height));

@@ -10,7 +10,7 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 use wildgate_api::Problem;
 use wildgate_payload::MAX_EXCERPT_RECORD_COUNT;
-use wildgate_types::{BatchHeader, Block, Height, Position};
+use wildgate_types::{BatchHeader, Block, Height, Position, Span};
 
 use crate::batch_cache::{BatchCache, BatchLocation, BatchSlot};
 use crate::budget::ResponseBudget;
@@ -25,6 +25,8 @@ const MAX_CONCURRENT_PROOF_COUNT: usize = 2;
 const MIN_EXCERPT_RATIO: usize = 2;
 /// The length of `LogRegion::Tail`.
 const TAIL_RECORD_COUNT: u64 = 1 << 17;
+/// Interpolation finds a block in two or three steps under a steady load. Bisection then bounds the steps under any other.
+const INTERPOLATION_STEP_COUNT: usize = 4;
 
 /// The state of the read routes.
 #[derive(Clone)]
@@ -186,19 +188,29 @@ impl ReadState {
         self.source.read_block(height).ok_or_else(|| create_unreadable(height))
     }
 
-    /// The height of the block that contains `position`.
-    fn find_height(&self, position: Position) -> Result<Option<Height>, Problem> {
-        let Some(heights) = self.index.find_record_heights(position) else { return Ok(None) };
-        let (mut low, mut high) = heights.into_inner();
-        while low < high {
-            let middle = low.midpoint(high);
-            if self.read_block(Height(middle))?.get_end_position() > position {
-                high = middle;
+    /// The block that contains `position`. A validator reads each candidate from its disk.
+    fn find_block(&self, position: Position) -> Result<Option<Block>, Problem> {
+        let Some(Span { mut heights, mut positions }) = self.index.find_span(position) else {
+            return Ok(None);
+        };
+        let mut step_count = 0;
+        loop {
+            step_count += 1;
+            let (offset, length) = if step_count <= INTERPOLATION_STEP_COUNT {
+                (position.0 - positions.start, positions.end - positions.start)
             } else {
-                low = middle + 1;
+                (1, 2)
+            };
+            let height = heights.start + (heights.end - heights.start) * offset / length;
+            let block = self.read_block(Height(height))?;
+            if position < block.first_position {
+                (heights.end, positions.end) = (height, block.first_position.0);
+            } else if position >= block.get_end_position() {
+                (heights.start, positions.start) = (height + 1, block.get_end_position().0);
+            } else {
+                return Ok(Some(block));
             }
         }
-        Ok(Some(Height(low)))
     }
 
     /// The batch that contains `position`.
@@ -224,11 +236,11 @@ impl ReadState {
         if let Some(slot) = self.cache.find_slot(position).filter(|slot| has_kind(&slot.location.header)) {
             return Ok(Some(slot));
         }
-        let mut next_height = self.find_height(position)?;
-        while let Some(height) = next_height {
+        let mut next_block = self.find_block(position)?;
+        while let Some(block) = next_block {
             // Blocks are read without suspending, and other work shares this thread.
             tokio::task::coop::consume_budget().await;
-            let block = self.read_block(height)?;
+            let height = block.get_height();
             for (batch_index, (start, header)) in block.locate_headers().enumerate() {
                 let positions = start..Position(start.0 + u64::from(header.record_count));
                 if has_kind(header) && positions.end > position.max(start) {
@@ -236,7 +248,8 @@ impl ReadState {
                     return Ok(Some(self.cache.insert_slot(location)));
                 }
             }
-            next_height = self.index.find_next_draw_candidate(height);
+            next_block =
+                self.index.find_next_draw_candidate(height).map(|next| self.read_block(next)).transpose()?;
         }
         Ok(None)
     }
@@ -244,4 +257,30 @@ impl ReadState {
 
 pub(crate) fn create_unreadable(height: Height) -> Problem {
     Problem::create_unavailable(format!("the block at height {height} cannot be read from this node's log"))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::test_log::TestLog;
+
+    #[tokio::test]
+    async fn each_position_is_found_among_empty_small_and_large_blocks() {
+        let ((log, reader), mut rng) = (TestLog::create_reader(), rand::rngs::SmallRng::seed_from_u64(1));
+        let mut expected = Vec::new();
+        for height in 1..=400 {
+            let record_count = if rng.random_ratio(1, 60) { 500 } else { rng.random_range(0..3) };
+            log.append_batch(vec![r#"{"kind":"bet","data":0}"#.to_owned(); record_count]);
+            expected.extend(vec![Some(Height(height)); record_count]);
+        }
+        expected.push(None);
+        for (position, height) in (0..).zip(expected) {
+            assert_eq!(
+                reader.find_block(Position(position)).unwrap().map(|block| block.get_height()),
+                height
+            );
+        }
+    }
 }

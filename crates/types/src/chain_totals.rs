@@ -1,6 +1,6 @@
 //! The record and draw counts of a chain, by span of heights.
 
-use std::ops::RangeInclusive;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -14,6 +14,12 @@ const SPAN_HEIGHT_COUNT: u64 = 128;
 struct Totals {
     record_count: u64,
     draw_count: u64,
+}
+
+/// Consecutive blocks, and their records.
+pub struct Span {
+    pub heights: Range<u64>,
+    pub positions: Range<u64>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -47,8 +53,8 @@ impl ChainTotals {
         self.get_last_totals().record_count
     }
 
-    /// A few heights, among which is that of the block that contains `position`.
-    pub fn find_record_heights(&self, position: Position) -> Option<RangeInclusive<u64>> {
+    /// The span that contains `position`.
+    pub fn find_span(&self, position: Position) -> Option<Span> {
         self.find_first_span(|totals| totals.record_count > position.0)
     }
 
@@ -56,8 +62,8 @@ impl ChainTotals {
     pub fn find_next_draw_candidate(&self, height: Height) -> Option<Height> {
         let next_height = height.get_next();
         let draw_count = self.spans.get(locate_span(next_height) - 1)?.draw_count;
-        let span = self.find_first_span(|totals| totals.draw_count > draw_count)?;
-        (next_height.0 <= *span.end()).then(|| next_height.max(Height(*span.start())))
+        let Span { heights, .. } = self.find_first_span(|totals| totals.draw_count > draw_count)?;
+        (next_height.0 < heights.end).then(|| next_height.max(Height(heights.start)))
     }
 
     fn get_last_totals(&self) -> Totals {
@@ -65,11 +71,14 @@ impl ChainTotals {
     }
 
     /// `is_reached` must be monotonic in the height, and false for height 0.
-    fn find_first_span(&self, is_reached: impl Fn(&Totals) -> bool) -> Option<RangeInclusive<u64>> {
+    fn find_first_span(&self, is_reached: impl Fn(&Totals) -> bool) -> Option<Span> {
         let index = self.spans.partition_point(|totals| !is_reached(totals));
-        let last_height = index as u64 * SPAN_HEIGHT_COUNT;
-        (index < self.spans.len())
-            .then(|| last_height + 1 - SPAN_HEIGHT_COUNT..=last_height.min(self.height.0))
+        let (end_position, last_height) =
+            (self.spans.get(index)?.record_count, index as u64 * SPAN_HEIGHT_COUNT);
+        Some(Span {
+            heights: last_height + 1 - SPAN_HEIGHT_COUNT..last_height.min(self.height.0) + 1,
+            positions: self.spans[index - 1].record_count..end_position,
+        })
     }
 }
 

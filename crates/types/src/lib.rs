@@ -39,7 +39,7 @@ pub use behavior::*;
 pub use block::*;
 pub use bls::BlsSigner;
 pub use certificate::*;
-pub use chain_totals::ChainTotals;
+pub use chain_totals::{ChainTotals, Span};
 pub use checkpoint::*;
 pub use committee::*;
 pub use cutoff_request::*;

@@ -73,6 +73,15 @@ impl Subscriber {
         Ok(())
     }
 
+    /// Sends a stream's events now, so that they do not wait for other nodes. Returns whether the scan stays.
+    fn flush_events(&mut self, reader: &ReadState) -> bool {
+        if self.scan.format.page_name.is_some() || self.output.bytes.is_empty() {
+            return true;
+        }
+        let result = self.send_output(reader).map_err(|problem| self.send_error(problem));
+        result.is_ok() && self.sender.capacity() > 0
+    }
+
     fn send_error(&self, problem: Problem) {
         let _ = self.sender.try_send(Err(problem));
     }

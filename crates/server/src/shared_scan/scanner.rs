@@ -99,7 +99,11 @@ impl Scanner {
         let slot = self.reader.locate_batch_at(position).await;
         let positions =
             slot.as_ref().map_or(position..position.get_next(), |slot| slot.location.positions.clone());
-        let subscribers = self.queue.take_subscribers(positions.clone());
+        let mut subscribers = self.queue.take_subscribers(positions.clone());
+        let needs_fetch = slot.as_ref().is_ok_and(|slot| self.reader.cache.needs_fetch(slot));
+        if needs_fetch {
+            subscribers.retain_mut(|subscriber| subscriber.flush_events(&self.reader));
+        }
         if subscribers.is_empty() {
             return;
         }
@@ -107,9 +111,7 @@ impl Scanner {
             self.read_ahead.update_loads(&self.reader, &self.queue, &subscribers, positions.end).await;
         }
         let cache = self.reader.cache.clone();
-        if self.slow_loads.len() >= MAX_SLOW_LOAD_COUNT
-            && slot.as_ref().is_ok_and(|slot| cache.needs_fetch(slot))
-        {
+        if self.slow_loads.len() >= MAX_SLOW_LOAD_COUNT && needs_fetch {
             let reader = self.reader.clone();
             let load = move |reader: ReadState| async move { reader.load_batch_at(position).await };
             self.slow_loads

@@ -152,3 +152,12 @@ async fn concurrent_readers_of_a_batch_share_one_load() {
     assert!(batches.iter().all(Result::is_ok));
     assert_eq!(log.load_count.load(Ordering::Relaxed), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn stream_holds_no_event_back_while_its_next_batch_is_fetched() {
+    let (log, reader) = TestLog::create_reader();
+    append_batches(&log, 0..2);
+    *log.damaged_height.lock() = Some(Height(2));
+    let first_events = check_stream(reader, Some(7), (0, BATCH_RECORD_COUNT), Duration::ZERO);
+    tokio::time::timeout(Duration::from_secs(1), first_events).await.unwrap();
+}
