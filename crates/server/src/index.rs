@@ -8,7 +8,7 @@ use tokio::sync::{Notify, watch};
 use wildgate_api::Problem;
 use wildgate_beacon::BeaconLedger;
 use wildgate_types::{
-    Block, ChainTotals, Committee, Height, PageStore, Position, Round, Span, ValidatorIndex, View,
+    Block, ChainTotals, Committee, Height, PageStore, Position, Span, ValidatorIndex, View,
 };
 
 use crate::signer_counts::SignerCounts;
@@ -21,7 +21,6 @@ pub struct ChainIndex {
     state: RwLock<IndexState>,
     readiness: RwLock<Readiness>,
     readiness_replaced: Notify,
-    round_committed: Notify,
     committed_height: watch::Sender<Height>,
     pub(crate) signer_counts: SignerCounts,
 }
@@ -60,7 +59,6 @@ impl ChainIndex {
             state: RwLock::new(state),
             readiness: RwLock::new(Readiness::CatchingUp("starting".to_owned())),
             readiness_replaced: Notify::new(),
-            round_committed: Notify::new(),
             committed_height,
             signer_counts: SignerCounts::default(),
         }
@@ -77,9 +75,6 @@ impl ChainIndex {
         state.ledger.append_block(block);
         drop(state);
         self.committed_height.send_replace(block.get_height());
-        if block.list_beacon_entries().next().is_some() {
-            self.round_committed.notify_waiters();
-        }
     }
 
     pub fn set_view(&self, view: View, leader: ValidatorIndex) {
@@ -159,19 +154,6 @@ impl ChainIndex {
     pub async fn wait_until(&self, condition: impl Fn() -> bool, timeout: Duration) -> bool {
         let mut commits = self.watch_commits();
         tokio::time::timeout(timeout, commits.wait_for(|_| condition())).await.is_ok()
-    }
-
-    /// Returns once `round` is committed and `condition` holds. Until the former, only a block with a beacon entry
-    /// wakes the caller, because thousands may wait for one round.
-    pub(crate) async fn wait_after_round(&self, round: Round, condition: impl Fn(&BeaconLedger) -> bool) {
-        loop {
-            let committed = self.round_committed.notified();
-            if self.read_ledger(|ledger| ledger.contains_round(round)) {
-                break;
-            }
-            committed.await;
-        }
-        self.wait_until(|| self.read_ledger(&condition), Duration::MAX).await;
     }
 
     /// Lets the owner use this ledger instead of keeping a second one.

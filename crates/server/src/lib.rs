@@ -27,6 +27,7 @@ mod read_trace;
 mod reader;
 mod readiness;
 mod request_trace;
+mod round_waiters;
 mod routes;
 mod scan;
 mod scan_cursor;

@@ -15,6 +15,7 @@ use wildgate_types::{BatchHeader, Block, Height, Position, Span};
 use crate::batch_cache::{BatchCache, BatchLocation, BatchSlot};
 use crate::budget::ResponseBudget;
 use crate::loaded_batch::{EntryKind, LoadedBatch};
+use crate::round_waiters::RoundWaiters;
 use crate::scheduler::{BatchAccess, LogRegion, ReadScheduler, ReadSize};
 use crate::shared_scan::SharedScans;
 use crate::{ChainIndex, LogSource, ReadLimits};
@@ -35,6 +36,7 @@ pub(crate) struct ReadState {
     pub source: Arc<dyn LogSource>,
     pub cache: Arc<BatchCache>,
     pub shared_scans: Arc<SharedScans>,
+    pub round_waiters: Arc<RoundWaiters>,
     pub scheduler: Arc<ReadScheduler>,
     pub budget: Arc<ResponseBudget>,
     /// By `BatchAccess`.
@@ -58,6 +60,7 @@ impl From<Problem> for ReadError {
 impl ReadState {
     pub fn new(index: Arc<ChainIndex>, source: Arc<dyn LogSource>, limits: ReadLimits) -> Self {
         Self {
+            round_waiters: Arc::new(RoundWaiters::new(index.clone(), limits.tail_runtime.clone())),
             index,
             cache: Arc::new(BatchCache::new(source.clone(), limits.max_cached_bytes)),
             source,

@@ -47,6 +47,16 @@ impl TestLog {
     }
 
     pub fn append_batch(&self, texts: impl IntoIterator<Item = String>) {
+        self.append_block(texts, Vec::new());
+    }
+
+    /// The entries of `rounds` have no valid signatures.
+    pub fn append_block(&self, texts: impl IntoIterator<Item = String>, rounds: Vec<Round>) {
+        let signers = [0, 1].map(|index| OperatorSignature {
+            operator: OperatorIndex(index),
+            signature: ByteArray::default(),
+        });
+        let create_entry = |round| BeaconEntry { round, group_signature: ByteArray::default(), signers };
         let committee = self.index.get_committee();
         let records = texts.into_iter().map(|text| Record::parse_json(text.as_bytes()).unwrap()).collect();
         let sealed = seal_batch(committee, &[Request { idempotency_key: None, records }]).unwrap();
@@ -59,7 +69,7 @@ impl TestLog {
             proposer_time_ms: 0,
             first_position: Position(self.index.get_record_count()),
             parent_certificate,
-            beacon_entries: Vec::new(),
+            beacon_entries: rounds.into_iter().map(create_entry).collect(),
             batches: vec![SignedBatchHeader { header, signature: ByteArray::default() }],
         };
         self.blocks.lock().push((block.clone(), sealed.payload));

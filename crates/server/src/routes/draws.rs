@@ -63,9 +63,10 @@ pub(super) async fn get_draw(
     if draw.status == DrawStatus::Ready || wait.is_zero() {
         return reader.encode_response(&draw);
     }
+    let round = draw.round;
     let is_ready =
-        |ledger: &BeaconLedger| ledger.get_draw_state(draw.round, position, height).value.is_some();
-    let readiness = timeout(wait, reader.index.wait_after_round(draw.round, is_ready));
+        move |ledger: &BeaconLedger| ledger.get_draw_state(round, position, height).value.is_some();
+    let readiness = timeout(wait, reader.round_waiters.wait_for_round(round, is_ready));
     _ = reader.index.wait_while_readable(readiness).await?;
     let draw = match record {
         Some(record) => {

@@ -51,8 +51,6 @@ impl RoundSource for ReadState {
     }
 
     fn wait_for_round(&self, round: Round) -> BoxFuture<'_, ()> {
-        Box::pin(
-            self.index.wait_after_round(round, move |ledger| ledger.get_published_round(round).is_some()),
-        )
+        Box::pin(self.round_waiters.wait_for_round(round, |_| true))
     }
 }
