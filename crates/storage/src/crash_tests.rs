@@ -103,7 +103,10 @@ pub fn observe_change() {
 pub fn observe_fsync(file: &File) {
     DISK.with_borrow_mut(|disk| {
         let Some(disk) = disk else { return };
-        disk.save_image();
+        // Few outcomes of a repair's fsync keep its slot and lose its body.
+        let is_data =
+            fs::read_link(locate_descriptor(file)).unwrap().extension().is_some_and(|name| name == "data");
+        (0..if is_data { 6 } else { 1 }).for_each(|_| disk.save_image());
         if file.metadata().unwrap().is_dir() {
             disk.durable_entries = disk.list_entries();
         } else {
