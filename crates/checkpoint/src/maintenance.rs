@@ -81,7 +81,9 @@ impl Maintenance {
         let mut applied_floors = Floors::default();
         let mut delay = Duration::ZERO;
         loop {
-            tokio::time::sleep(std::mem::replace(&mut delay, POLL_INTERVAL)).await;
+            // Nodes that start together would otherwise poll together, and several would seal in the same block.
+            let next_delay = POLL_INTERVAL.mul_f64(0.5 + rand::random::<f64>());
+            tokio::time::sleep(std::mem::replace(&mut delay, next_delay)).await;
             let (Some(reader), retention) = (log.get_reader(), self.faults.borrow().retention) else {
                 continue;
             };
