@@ -31,7 +31,7 @@ def describe_error(error: Exception) -> dict[str, object]:
         case PartialWriteError():
             return {"type": "partial_write", "saved_count": error.saved_count}
         case ApiError():
-            return {"type": "api", "status": error.status, "code": error.code}
+            return {"type": "api", "status": error.status, "code": error.code, "first_position": error.first_position}
         case _:
             return {"type": "timeout" if isinstance(error, TimeoutError) else "other"}
 

@@ -73,7 +73,8 @@ function describeError(error: unknown): object {
   if (error instanceof UnknownOutcomeError)
     return { type: "unknown_outcome", idempotency_key: error.idempotencyKey, round: error.round };
   if (error instanceof PartialWriteError) return { type: "partial_write", saved_count: error.savedCount };
-  if (error instanceof ApiError) return { type: "api", status: error.status, code: error.code };
+  if (error instanceof ApiError)
+    return { type: "api", status: error.status, code: error.code, first_position: error.firstPosition };
   return { type: error instanceof TimeoutError ? "timeout" : "other" };
 }
 

@@ -77,7 +77,8 @@ class CaseChecker:
             records = [records[0] | {"draw": draw}]
         is_body_expected = json.loads(request.body) == {"records": records}
         assert is_body_expected, request.body[:200]
-        headers = {name: value for name, value in request.headers.items() if name not in ("wildgate-call", "host")}
+        varying_names = ("wildgate-call", "wildgate-retry-age", "host")
+        headers = {name: value for name, value in request.headers.items() if name not in varying_names}
         write = headers, hash(request.body)
         assert self.first_writes.setdefault((exchange["key"], json.dumps(records)), write) == write
 

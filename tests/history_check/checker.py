@@ -28,7 +28,7 @@ def check_history(events: list[Any], log: FinalLog) -> Any:
     writes = [event for event in events if event["type"] == "write"]
     saved_requests = check_writes(log, header, writes)
     require(saved_requests, "live", f"none of {len(writes)} write attempts was saved")
-    read_checker = ReadChecker(log, writes)
+    read_checker = ReadChecker(log, writes, header.get("retry_window_s"))
     reads = [e for e in events if e["type"] in read_checker.checks and e["node"] not in footer["hostile_nodes"]]
     for read in reads:
         read_checker.check_read(read)
@@ -50,5 +50,6 @@ def check_history(events: list[Any], log: FinalLog) -> Any:
         "invalid_deferred_certificate_count": log.invalid_deferred_count,
         "write_statuses": Counter(write["status"] for write in writes),
         "reads": Counter(f"{read['node'].partition('/')[0]} {read['type']}" for read in reads),
+        "removed_read_count": sum(read.get("status") == 410 for read in reads),
         "faults": Counter(fault["type"] for event in events for fault in event.get("faults", [])),
     }

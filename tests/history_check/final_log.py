@@ -134,6 +134,8 @@ class FinalLog:
         self.records.append(record)
         if b'"draw":' in record and "draw" in json.loads(record):
             self.draws[position] = self.beacon.compute_draw(position, record)
+        if line.get("is_from_earlier_export") and line.get("draw", {}).get("status") == "pending":
+            return
         require_equal(line.get("draw"), self.draws.get(position), "draws", f"the exported draw at position {position}")
 
     def verify_record_roots(self) -> None:

@@ -122,8 +122,10 @@ class Network:
     def fetch_path(self, node: Node, path: str, timeout_s: float = REQUEST_TIMEOUT_S) -> tuple[int, bytes]:
         return self.send_request(node, "GET", path, None, {}, timeout_s)
 
-    def post_records(self, gateway: Node, body: bytes, key: str | None, *, allow_late: bool) -> tuple[int, bytes]:
-        headers = {"Idempotency-Key": key} if key else {}
+    def post_records(
+        self, gateway: Node, body: bytes, key: str | None, age_s: float, *, allow_late: bool
+    ) -> tuple[int, bytes]:
+        headers = {"Idempotency-Key": key, "Wildgate-Retry-Age": str(int(age_s * 1000))} if key else {}
         if token := self.cached_descriptor[1].get("write_token"):
             headers["Authorization"] = f"Bearer {token}"
         path = "/v1/records?allow_late=true" if allow_late else "/v1/records"

@@ -2,6 +2,8 @@
 
 import bisect
 import itertools
+import json
+import math
 from collections import defaultdict
 from collections.abc import Callable
 from typing import Any
@@ -13,7 +15,13 @@ from violation import require, require_equal
 
 
 class ReadChecker:
-    def __init__(self, log: FinalLog, writes: list[Any]) -> None:
+    def __init__(self, log: FinalLog, writes: list[Any], retry_window_s: int | None) -> None:
+        self.retry_window_s = retry_window_s
+        # By request: the start of its first attempt.
+        start_times = {write["request"]: write["start"] for write in sorted(writes, key=lambda write: -write["start"])}
+        self.saved_times = sorted(
+            {(write["response"]["height"], start_times[write["request"]]) for write in writes if write["status"] == 200}
+        )
         self.log, self.draw_positions = log, list(log.draws)
         # Per gateway: the time of each receipt, and the highest end position confirmed by then.
         self.receipts: dict[str, list[tuple[float, int]]] = defaultdict(lambda: [(0.0, 0)])
@@ -116,7 +124,23 @@ class ReadChecker:
     def check_read_error(self, read: Any, subject: str) -> None:
         """A node may be catching up, or may not have reached a position or any beacon round yet."""
         detail = f"{subject} to {read['path']} has status {read['status']}: {read['response']}"
+        if read["status"] == 410:
+            self.check_removal(read, detail)
+            return
         may_be_absent = read["path"].startswith(("/v1/proofs/", "/drand/"))
         require(read["status"] == 503 or (read["status"] == 404 and may_be_absent), "reads", detail)
         if read["status"] == 404 and "position" in read:
             self.require_fresh(read, read["position"], subject)
+
+    def check_removal(self, read: Any, detail: str) -> None:
+        """Only what is below the stated start is gone, and nothing that was first sent within the retry window."""
+        problem = json.loads(read["response"])
+        if "height" in read:
+            require(read["height"] < problem["first_height"], "retention", detail)
+            last_height = problem["first_height"] - 1
+        else:
+            require(read["position"] < problem["first_position"], "retention", detail)
+            last_height = self.log.record_heights[problem["first_position"] - 1]
+        index = bisect.bisect(self.saved_times, (last_height, math.inf))
+        age_s = read["end"] - self.saved_times[index - 1][1] if index else math.inf
+        require(self.retry_window_s and age_s >= self.retry_window_s, "retention", f"{detail}, after {age_s:.1f} s")

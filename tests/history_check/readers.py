@@ -50,6 +50,8 @@ class Reader:
         if status != 200:
             if status != NO_RESPONSE:
                 self.history.append_event("read_error", path=path, status=status, response=text.decode(), **fields)
+            if status == 410:
+                self.skip_removed(event_type, json.loads(text), fields)
             return None
         body = json.loads(text)
         if event_type == "page":
@@ -59,13 +61,25 @@ class Reader:
             self.history.append_event(event_type, body=body, **fields)
         return body
 
-    def read_page(self, position: int, limit: int) -> int:
-        body = self.fetch_body("page", f"/v1/records?from={position}&limit={limit}", position=position)
+    def skip_removed(self, event_type: str, problem: Any, fields: dict[str, Any]) -> None:
+        """Moves the cursor that has met removed history to the start of the node's log."""
+        if event_type == "heights":
+            self.next_height = problem["first_height"]
+        elif event_type == "draws":
+            self.draw_position = problem["first_position"]
+        elif event_type == "stream":
+            self.stream_position = problem["first_position"]
+        elif fields.get("is_cursor"):
+            self.page_position = problem["first_position"]
+
+    def read_page(self, position: int, limit: int, *, is_cursor: bool = False) -> int:
+        path = f"/v1/records?from={position}&limit={limit}"
+        body = self.fetch_body("page", path, position=position, is_cursor=is_cursor)
         return len(body["records"]) if body else 0
 
     def follow_pages(self, is_stopped: threading.Event) -> None:
         while not is_stopped.is_set():
-            record_count = self.read_page(self.page_position, 10_000)
+            record_count = self.read_page(self.page_position, 10_000, is_cursor=True)
             self.page_position += record_count
             is_stopped.wait(0 if record_count > 1000 else POLL_INTERVAL_S)
 
@@ -92,6 +106,11 @@ class Reader:
         with self.network.connect(node, self.get_timeout("stream")) as connection:
             connection.request("GET", "/v1/records/stream?from=0", headers=headers)
             stream_socket, response, remainder = connection.sock, connection.getresponse(), b""
+            if response.status == 410:
+                text, now = response.read().decode(), time.monotonic()
+                fields = {"node": str(node), "position": self.stream_position, "start": now, "end": now}
+                self.history.append_event("read_error", path="/v1/records/stream", status=410, response=text, **fields)
+                self.skip_removed("stream", json.loads(text), fields)
             while response.status == 200 and not is_stopped.is_set() and (chunk := response.read1()):
                 *events, remainder = (remainder + chunk).split(b"\n\n")
                 for event in events:

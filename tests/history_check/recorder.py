@@ -3,6 +3,7 @@
 This half uses only the standard library.
 """
 
+import os
 import threading
 import time
 from collections.abc import Callable
@@ -10,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+from export_series import ExportSeries
 from faults import PROGRESS_TIMEOUT_S, FaultInjector
 from history import EXPORT_FILE_NAME, FORMAT_VERSION, HISTORY_FILE_NAME, HistoryWriter
 from network import Network, wait_until
@@ -29,6 +31,8 @@ class Workload:
     """If set, the recorder injects no faults and offers load for this long."""
     beacon_mode: str = "periodic"
     """Applies only to a new network."""
+    retry_window_s: int | None = None
+    """If set, a new network removes all history that is older than this window."""
 
 
 def record_new_network(
@@ -38,7 +42,10 @@ def record_new_network(
     scenario_path = output_directory / "scenario.toml"
     # Short epochs put many leaders in one run; long ones leave more certificates deferred.
     epoch_length = 32 if workload.seed % 2 else 8
+    retain_mib = 16 + 4 * validator_count
+    retention = f'retain = "{retain_mib}MiB"\nretry_window = "{workload.retry_window_s}s"\n'
     scenario_path.write_text(
+        f"{retention if workload.retry_window_s else ''}"
         f"seed = {workload.seed}\nvalidators = {validator_count}\nhostile = {hostile_count}\n"
         f'gateways = 2\nepoch_length = {epoch_length}\nbeacon_period = "1s"\nbeacon_mode = "{workload.beacon_mode}"\n'
         # A segment then has about 50 heights, so the faults meet seals, and wiped nodes join from checkpoints.
@@ -46,6 +53,9 @@ def record_new_network(
     )
     network.launch("--scenario", str(scenario_path))
     try:
+        if workload.retry_window_s:
+            # It counts toward the size, so the supervisor removes whatever it may.
+            (network.data_directory / "padding").write_bytes(os.urandom(retain_mib << 20))
         record_history(network, workload, output_directory, is_owner=True)
     finally:
         network.run_command("down")
@@ -59,13 +69,21 @@ def record_history(network: Network, workload: Workload, output_directory: Path,
         writers = Writers(network, history, workload.seed, workload.rate)
         network_id = network.read_descriptor()["network_id"]
         history.append_event(
-            "header", format_version=FORMAT_VERSION, network_id=network_id, run_id=writers.run_id, is_owner=is_owner
+            "header",
+            format_version=FORMAT_VERSION,
+            network_id=network_id,
+            run_id=writers.run_id,
+            is_owner=is_owner,
+            retry_window_s=workload.retry_window_s,
         )
-        run_clients(network, history, writers, workload, is_owner=is_owner)
+        exports = ExportSeries(network, output_directory / EXPORT_FILE_NAME) if workload.retry_window_s else None
+        run_clients(network, history, writers, workload, exports, is_owner=is_owner)
         hostile_nodes = [f"validators/{index}" for index in network.list_validators(is_hostile=True)]
         if is_owner:
             network.run_command("down")
         audit = network.run_command("export", str(output_directory / EXPORT_FILE_NAME))
+        if exports and audit.returncode == 0:
+            exports.join_exports()
         output = audit.stdout + audit.stderr
         history.append_event("footer", hostile_nodes=hostile_nodes, audit_code=audit.returncode, audit_output=output)
     finally:
@@ -73,10 +91,17 @@ def record_history(network: Network, workload: Workload, output_directory: Path,
 
 
 def run_clients(
-    network: Network, history: HistoryWriter, writers: Writers, workload: Workload, *, is_owner: bool
+    network: Network,
+    history: HistoryWriter,
+    writers: Writers,
+    workload: Workload,
+    exports: ExportSeries | None,
+    *,
+    is_owner: bool,
 ) -> None:
     readers = [Reader(network, history, writers, gateway) for gateway in [*network.list_gateways(), None]]
     tasks = [task for reader in readers for task in (reader.follow_pages, reader.follow_stream, reader.sample_routes)]
+    tasks += [exports.export_periodically] if exports else []
     is_load_stopped, is_reading_stopped = threading.Event(), threading.Event()
     with ThreadPoolExecutor(len(tasks) + 1) as executor:
         futures = [executor.submit(task, is_reading_stopped) for task in tasks]

@@ -52,6 +52,9 @@ def check_writes(log: FinalLog, header: Any, writes: list[Any]) -> list[SavedReq
     require(not unknown_ids, "integrity", f"no client sent the saved requests {sorted(unknown_ids)}")
     saved_requests = []
     for request_id, attempts in attempts_by_request.items():
+        for attempt in filter(is_expired, attempts):
+            detail = f"request {request_id} was refused as expired after {attempt['age_s']} s"
+            require(attempt["age_s"] > (header.get("retry_window_s") or math.inf), "refusals", detail)
         check_statuses(attempts, is_saved=request_id in locations)
         if request_id in locations:
             saved_requests.append(check_saved_request(log, attempts, locations[request_id]))
@@ -59,7 +62,18 @@ def check_writes(log: FinalLog, header: Any, writes: list[Any]) -> list[SavedReq
     return saved_requests
 
 
+def is_expired(attempt: Any) -> bool:
+    return attempt["status"] == 422 and "retry_window_expired" in str(attempt["response"])
+
+
 def check_statuses(attempts: list[Any], *, is_saved: bool) -> None:
+    # Such an attempt ends the retries, and says nothing about the earlier ones.
+    if any(map(is_expired, attempts)):
+        attempts = [attempt for attempt in attempts if not is_expired(attempt)]
+        if all(attempt["status"] in UNKNOWN_STATUSES + UNAVAILABLE_STATUSES for attempt in attempts):
+            may_be_saved = any(attempt["status"] in UNKNOWN_STATUSES for attempt in attempts)
+            require(may_be_saved or not is_saved, "refusals", "a request is saved although each attempt was refused")
+            return
     request, statuses = attempts[0], {attempt["status"] for attempt in attempts}
     final_statuses = statuses.difference(UNKNOWN_STATUSES, UNAVAILABLE_STATUSES)
     detail = f"request {request['request']} got statuses {sorted(statuses)}, and is_saved is {is_saved}"

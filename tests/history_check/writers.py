@@ -38,6 +38,8 @@ class Request:
     """The status that the request must get, if it is invalid."""
     has_draw: bool = False
     creation_time: float = dataclasses.field(default_factory=time.monotonic)
+    key_time: float | None = None
+    """The `creation_time` of an earlier request with the same key."""
 
     def has_selected_key(self) -> bool:
         return any(f'"key":"{SELECTED_KEY}"'.encode() in record for record in self.records)
@@ -116,7 +118,9 @@ class Writers:
             return [request, dataclasses.replace(self.create_request(2, draw_round=1), refusal_status=422)]
         if variant in (13, 14, 15) and self.saved_requests:
             saved = dataclasses.replace(self.random.choice(self.saved_requests), gateway=self.select_gateway())
-            conflict = dataclasses.replace(self.create_request(1), gateway=saved.gateway, key=saved.key)
+            conflict = dataclasses.replace(
+                self.create_request(1), gateway=saved.gateway, key=saved.key, key_time=saved.creation_time
+            )
             return [request, dataclasses.replace(conflict, refusal_status=422) if variant == 13 else saved]
         return [request]
 
@@ -157,7 +161,8 @@ class Writers:
 
     def send_attempt(self, request: Request, *, allow_late: bool) -> int:
         start, body = time.monotonic(), b'{"records":[%s]}' % b",".join(request.records)
-        status, response = self.network.post_records(request.gateway, body, request.key, allow_late=allow_late)
+        age_s = start - (request.key_time or request.creation_time)
+        status, response = self.network.post_records(request.gateway, body, request.key, age_s, allow_late=allow_late)
         if receipt := json.loads(response) if status == 200 else None:
             end_position = receipt["first_position"] + receipt["record_count"]
             self.end_position = max(self.end_position, end_position)
@@ -174,6 +179,7 @@ class Writers:
             has_draw=request.has_draw,
             has_selected_key=request.has_selected_key(),
             allow_late=allow_late,
+            age_s=age_s,
             refusal_status=request.refusal_status,
             status=status,
             response=receipt or response.decode(errors="replace"),

@@ -38,6 +38,14 @@ pub struct Status {
     #[schema(value_type = u64)]
     pub next_draw_round: Round,
     pub beacon_period_s: u32,
+    /// Only with `retain`: the first position that this node still has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = u64, required = false)]
+    pub first_position: Option<Position>,
+    /// Only with `retain`: the time after a write's first attempt for which a retry with its key is saved only once.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub retry_window_s: Option<u32>,
 }
 
 /// A committed block. Only `signer_count` may differ between honest nodes.

@@ -1,9 +1,12 @@
 //! Errors as `application/problem+json` (RFC 9457).
 
+use std::num::NonZero;
+
 use axum_core::response::{IntoResponse, Response};
 use http::{HeaderValue, StatusCode, header};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+use wildgate_types::{Height, Position};
 
 use crate::Receipt;
 
@@ -26,8 +29,19 @@ pub struct Problem {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub receipt: Option<Receipt>,
+    /// With 410 for a position, the first one that this node still has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = u64, required = false)]
+    first_position: Option<NonZero<u64>>,
+    /// With 410 for a height, the first one that this node still has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = u64, required = false)]
+    first_height: Option<NonZero<u64>>,
     #[serde(skip)]
-    retry_after_s: Option<u32>,
+    retry_after_s: u32,
+    /// With an `Option`, the padding would make every `Result` with a problem 8 bytes larger.
+    #[serde(skip)]
+    has_retry_after: bool,
     /// The fault that caused it. It is known only in the gateway.
     #[serde(skip)]
     pub fault_id: Option<u64>,
@@ -38,6 +52,7 @@ pub struct Problem {
 pub enum ProblemCode {
     RoundDue,
     IdempotencyKeyReused,
+    RetryWindowExpired,
 }
 
 impl Problem {
@@ -49,7 +64,10 @@ impl Problem {
             detail: detail.to_string(),
             code: None,
             receipt: None,
-            retry_after_s: None,
+            first_position: None,
+            first_height: None,
+            retry_after_s: 0,
+            has_retry_after: false,
             fault_id: None,
         }
     }
@@ -59,6 +77,23 @@ impl Problem {
         Self { code: Some(code), receipt, ..Self::new(StatusCode::UNPROCESSABLE_ENTITY, detail) }
     }
 
+    pub fn create_removed_position(position: Position, first_position: Position) -> Self {
+        let detail = format!(
+            "position {position} was removed by `retain`; the log now starts at position {first_position}"
+        );
+        let mut problem = Self::new(StatusCode::GONE, detail);
+        problem.first_position = NonZero::new(first_position.0);
+        problem
+    }
+
+    pub fn create_removed_height(height: Height, first_height: Height) -> Self {
+        let detail =
+            format!("height {height} was removed by `retain`; the log now starts at height {first_height}");
+        let mut problem = Self::new(StatusCode::GONE, detail);
+        problem.first_height = NonZero::new(first_height.0);
+        problem
+    }
+
     /// A 503 for a condition that is expected to end.
     pub fn create_unavailable(detail: impl ToString) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, detail).with_retry_after(1)
@@ -66,7 +101,7 @@ impl Problem {
 
     #[must_use]
     pub fn with_retry_after(self, seconds: u32) -> Self {
-        Self { retry_after_s: Some(seconds), ..self }
+        Self { retry_after_s: seconds, has_retry_after: true, ..self }
     }
 
     #[must_use]
@@ -75,7 +110,15 @@ impl Problem {
     }
 
     pub fn get_retry_after_s(&self) -> Option<u32> {
-        self.retry_after_s
+        self.has_retry_after.then_some(self.retry_after_s)
+    }
+
+    pub fn get_first_position(&self) -> Option<Position> {
+        self.first_position.map(|position| Position(position.get()))
+    }
+
+    pub fn get_first_height(&self) -> Option<Height> {
+        self.first_height.map(|height| Height(height.get()))
     }
 }
 
@@ -85,7 +128,7 @@ impl IntoResponse for Problem {
         let content_type = [(header::CONTENT_TYPE, HeaderValue::from_static(PROBLEM_CONTENT_TYPE))];
         let body = serde_json::to_string(&self).expect("a problem has only strings and integers");
         let mut response = (status, content_type, body).into_response();
-        if let Some(seconds) = self.retry_after_s {
+        if let Some(seconds) = self.get_retry_after_s() {
             response.headers_mut().insert(header::RETRY_AFTER, seconds.into());
         }
         if status == StatusCode::UNAUTHORIZED {

@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use anyhow::Context as _;
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 use wildgate_api::{BeaconState, Draw, HeightSummary};
 use wildgate_beacon::{BeaconLedger, DrawRequest, get_epoch_start};
-use wildgate_consensus::{BlockError, LightClient, get_schedule_seed};
+use wildgate_consensus::{BlockError, Checkpoint, LightClient, get_schedule_seed};
 use wildgate_types::{
-    Block, CertificateError, CommitProof, Committee, Digest, Epoch, FormatVersion, Genesis, GenesisError,
-    Height, Position, QuorumCertificate, ValidatorIndex,
+    Block, CertificateError, ChainTotals, CommitProof, Committee, Digest, Epoch, FormatVersion, Genesis,
+    GenesisError, Height, Position, QuorumCertificate, ValidatorIndex, View,
 };
 
 use crate::export::ExportedDraw;
@@ -50,39 +52,72 @@ fn get_broken_promise(error: &BlockError) -> Promise {
     }
 }
 
-/// A chain whose blocks are all verified. It keeps the blocks with batches for the second pass.
-pub struct VerifiedChain {
-    light_client: LightClient,
-    /// By height, from 0.
-    hashes: Vec<Digest>,
-    batch_blocks: Vec<Block>,
-    /// The highest attempt of each epoch that committed a block.
+/// What the first pass has counted.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ChainCounts {
+    /// Of the epochs before `last_attempts`.
+    earlier_leaders: LeaderTotals,
+    /// The highest attempt of each further epoch that committed a block.
     last_attempts: BTreeMap<Epoch, u32>,
     missing_height_count: u64,
     /// Invalid signatures that hostile leaders put in their blocks; later certificates cover those heights.
     forged_certificate_count: u64,
 }
 
+/// A chain whose blocks are all verified. It keeps the blocks with batches for the second pass.
+pub struct VerifiedChain {
+    light_client: LightClient,
+    totals: ChainTotals,
+    /// That of the checkpoint which the chain continues; 0 for genesis.
+    start_height: Height,
+    /// By height, from `start_height`.
+    hashes: Vec<Digest>,
+    batch_blocks: Vec<Block>,
+    counts: ChainCounts,
+}
+
 impl VerifiedChain {
+    /// The chain at genesis, or at the encoded `checkpoint` with its `counts`.
+    pub fn new(
+        committee: &Arc<Committee>,
+        checkpoint: Option<&[u8]>,
+        counts: ChainCounts,
+    ) -> anyhow::Result<Self> {
+        let Checkpoint { chain, totals } = match checkpoint {
+            Some(bytes) => Checkpoint::decode_state(committee.clone(), None, bytes)
+                .context("the checkpoint is invalid")?,
+            None => Checkpoint::new(committee.clone(), None),
+        };
+        Ok(Self {
+            totals,
+            start_height: chain.get_height(),
+            hashes: vec![chain.get_hash()],
+            light_client: LightClient::from_chain(chain, View::default()),
+            batch_blocks: Vec::new(),
+            counts,
+        })
+    }
+
     /// Reads the heights that `proof` commits in ascending order, and passes each to `visit_block`
     /// once it is verified, together with the attachment that `read_block` returned for it.
     pub fn verify_blocks<Attachment: Sync>(
-        committee: &Arc<Committee>,
+        self,
         proof: Option<&CommitProof>,
         mut read_block: impl FnMut(Height) -> Result<(Block, Attachment), AuditError>,
         mut visit_block: impl FnMut(&Block, HeightSummary, &Attachment) -> Result<(), AuditError>,
     ) -> Result<Self, AuditError> {
-        let mut chain = Self {
-            light_client: LightClient::new(committee.clone()),
-            hashes: vec![committee.get_network_id()],
-            batch_blocks: Vec::new(),
-            last_attempts: BTreeMap::new(),
-            missing_height_count: 0,
-            forged_certificate_count: 0,
-        };
+        let (committee, mut chain) = (&self.light_client.get_chain().get_committee().clone(), self);
+        let end_height = proof.map_or(Height(0), CommitProof::get_committed_height);
+        if chain.start_height > Height(0) && end_height <= chain.start_height {
+            let detail = format!(
+                "the chain ends at height {end_height}, and not above its checkpoint at height {}",
+                chain.start_height
+            );
+            return Err(AuditError::Violation(Promise::Saved, detail));
+        }
         let Some(proof) = proof else { return Ok(chain) };
         verify_proof(committee, proof)?;
-        let mut heights = (1..=proof.get_committed_height().0).map(Height).peekable();
+        let mut heights = (chain.start_height.0 + 1..=end_height.0).map(Height).peekable();
         let mut window: Vec<(Block, Attachment)> = Vec::new();
         let mut unconfirmed_failure = None;
         while heights.peek().is_some() {
@@ -118,7 +153,7 @@ impl VerifiedChain {
     ) -> Result<Option<AuditError>, AuditError> {
         let Some(error) = error else { return Ok(None) };
         // Not the height in the certificate, which may be the altered field.
-        let height = self.hashes.len();
+        let height = self.get_height().get_next();
         let failure = AuditError::Violation(
             Promise::Saved,
             format!("the certificate of height {height} is invalid: {error}"),
@@ -130,7 +165,7 @@ impl VerifiedChain {
         if error != CertificateError::Signature || is_epoch_end {
             return Err(failure);
         }
-        self.forged_certificate_count += 1;
+        self.counts.forged_certificate_count += 1;
         Ok(Some(failure))
     }
 
@@ -141,7 +176,7 @@ impl VerifiedChain {
         certificate: &QuorumCertificate,
         is_forged: bool,
     ) -> Result<HeightSummary, AuditError> {
-        let height = self.hashes.len();
+        let height = self.get_height().get_next();
         let convert_error =
             |error| AuditError::Violation(get_broken_promise(&error), format!("height {height}: {error}"));
         self.light_client.get_chain().check_block(block).map_err(convert_error)?;
@@ -154,7 +189,8 @@ impl VerifiedChain {
         }
         self.light_client.apply_trusted_block(block).map_err(convert_error)?;
         self.hashes.push(certificate.vote.block);
-        self.last_attempts.insert(block.rank.view.epoch, block.rank.view.attempt);
+        self.totals.append_block(block);
+        self.counts.last_attempts.insert(block.rank.view.epoch, block.rank.view.attempt);
         if !block.batches.is_empty() {
             self.batch_blocks.push(block.clone());
         }
@@ -164,8 +200,32 @@ impl VerifiedChain {
         if is_forged && committee.get_format_version() >= FormatVersion::V2 {
             summary.signer_count = committee.get_quorum() as u32;
         }
-        self.missing_height_count += u64::from(summary.beacon == BeaconState::Missing);
+        self.counts.missing_height_count += u64::from(summary.beacon == BeaconState::Missing);
         Ok(summary)
+    }
+
+    /// The encoded checkpoint at the chain's height, and the counts with which a later audit continues from it.
+    pub fn encode_end(&self, hostile_validators: &[ValidatorIndex]) -> (Vec<u8>, ChainCounts) {
+        let mut counts = self.counts.clone();
+        let last_epoch = counts.last_attempts.pop_last();
+        counts.earlier_leaders = self.count_turns(&counts, Some(hostile_validators));
+        counts.last_attempts = last_epoch.into_iter().collect();
+        (Checkpoint::encode_parts(self.light_client.get_chain(), &self.totals), counts)
+    }
+
+    /// Lets the earlier draws resolve from a later block, which it does not verify: a later audit does.
+    pub fn look_ahead(&mut self, block: &Block) -> anyhow::Result<()> {
+        self.light_client.apply_trusted_block(block)?;
+        self.hashes.push(self.light_client.get_chain().get_hash());
+        Ok(())
+    }
+
+    pub fn get_start_height(&self) -> Height {
+        self.start_height
+    }
+
+    pub fn get_height(&self) -> Height {
+        self.light_client.get_chain().get_height()
     }
 
     pub fn get_committee(&self) -> &Committee {
@@ -192,17 +252,22 @@ impl VerifiedChain {
     }
 
     pub fn get_hash(&self, height: Height) -> Option<Digest> {
-        self.hashes.get(height.to_usize()).copied()
+        self.hashes.get(height.0.checked_sub(self.start_height.0)? as usize).copied()
     }
 
     pub fn list_batch_blocks(&self) -> &[Block] {
         &self.batch_blocks
     }
 
-    fn count_turns(&self, hostile_validators: Option<&[ValidatorIndex]>) -> LeaderTotals {
+    fn count_turns(
+        &self,
+        counts: &ChainCounts,
+        hostile_validators: Option<&[ValidatorIndex]>,
+    ) -> LeaderTotals {
         let chain = self.light_client.get_chain();
-        let (mut totals, mut hostile_turn_count) = (LeaderTotals::default(), 0);
-        for (&epoch, &last_attempt) in &self.last_attempts {
+        let (mut totals, mut hostile_turn_count) =
+            (counts.earlier_leaders, counts.earlier_leaders.hostile_turn_count.unwrap_or(0));
+        for (&epoch, &last_attempt) in &counts.last_attempts {
             let seed = get_schedule_seed(chain.get_committee().get_parameters(), chain.get_ledger(), epoch);
             totals.epoch_count += 1;
             totals.rotation_epoch_count += u64::from(seed.is_none());
@@ -220,8 +285,8 @@ impl VerifiedChain {
         let height = self.light_client.get_chain().get_height();
         report.committed_height = height;
         report.beacon_round_count = self.get_ledger().count_rounds() as u64;
-        report.missing_height_count = self.missing_height_count;
-        report.leaders = self.count_turns(hostile_validators);
+        report.missing_height_count = self.counts.missing_height_count;
+        report.leaders = self.count_turns(&self.counts, hostile_validators);
 
         let LeaderTotals { epoch_count, rotation_epoch_count, turn_count, hostile_turn_count } =
             report.leaders;
@@ -229,7 +294,7 @@ impl VerifiedChain {
             format!(", {count} of them hostile ({}%)", (100 * count + turn_count / 2) / turn_count.max(1))
         });
         let (round_count, missing_count) = (report.beacon_round_count, report.missing_height_count);
-        let forgeries = match self.forged_certificate_count {
+        let forgeries = match self.counts.forged_certificate_count {
             0 => String::new(),
             count => {
                 format!("; {count} of them only through a descendant, as their leader forged a certificate")

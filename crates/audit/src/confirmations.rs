@@ -39,6 +39,8 @@ pub(crate) fn check_confirmations(
 ) -> Result<(), AuditError> {
     let is_lost = |block: &&ConfirmedBlock| match chain.get_hash(block.height) {
         Some(hash) => hash != block.hash,
+        // An earlier audit has covered it.
+        None if block.height < chain.get_start_height() => false,
         // The commit proof may have reached only the gateway; the validators will then commit the block again.
         None => !logs.may_hold_uncommitted(block.height, block.hash),
     };

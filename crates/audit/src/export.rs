@@ -14,6 +14,9 @@ use wildgate_types::{
     Block, ByteArray, CommitProof, Digest, FormatVersion, Genesis, Height, Position, Round,
 };
 
+/// The `format_version` of an export that starts at a checkpoint. Any other has that of its genesis, which stays far below.
+pub const CHECKPOINT_EXPORT_VERSION: u32 = 100;
+
 /// As in `\u0000`.
 const MAX_JSON_BYTES_PER_BYTE: usize = 6;
 /// Exceeds a record with every byte escaped, the genesis of 1,000 validators, and a block without forced outcomes.
@@ -27,10 +30,15 @@ const MAX_FORCED_JSON_BYTES: usize =
 #[allow(clippy::large_enum_variant, reason = "one line exists at a time")]
 pub enum ChainLine<'a> {
     Header {
-        /// That of `genesis`.
+        /// That of `genesis`, or `CHECKPOINT_EXPORT_VERSION`.
         format_version: u32,
         network_id: Digest,
         genesis: Cow<'a, Genesis>,
+    },
+    /// The parts together are the state below the first height.
+    Checkpoint {
+        #[serde(with = "hex")]
+        part: Vec<u8>,
     },
     /// `proof` is null if nothing is committed.
     Commit {

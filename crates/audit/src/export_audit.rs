@@ -8,8 +8,10 @@ use wildgate_api::HeightSummary;
 use wildgate_findings::LogInspector;
 use wildgate_types::{Block, Digest, FormatVersion, GENESIS_FORMAT_VERSION, Height};
 
-use crate::chain::{VerifiedChain, verify_genesis};
-use crate::export::{ChainLine, LineReader, convert_to_json, parse_canonical_line};
+use crate::chain::{ChainCounts, VerifiedChain, verify_genesis};
+use crate::export::{
+    CHECKPOINT_EXPORT_VERSION, ChainLine, LineReader, convert_to_json, parse_canonical_line,
+};
 use crate::export_records::verify_records;
 use crate::report::AuditError;
 use crate::{AuditReport, Promise, Verdict};
@@ -31,11 +33,11 @@ pub fn audit_export(input: impl BufRead, expected_network_id: Option<Digest>) ->
     let header = read_header(&mut reader)?;
     AuditReport::collect_verdicts(&PROMISES, |report| {
         let create_violation = |detail| AuditError::Violation(Promise::Saved, detail);
-        let (network_id, genesis) = match parse_canonical_line(&header) {
+        let (has_checkpoint, network_id, genesis) = match parse_canonical_line(&header) {
             Ok(ChainLine::Header { format_version, network_id, genesis })
-                if format_version == genesis.format_version =>
+                if [genesis.format_version, CHECKPOINT_EXPORT_VERSION].contains(&format_version) =>
             {
-                (network_id, genesis.into_owned())
+                (format_version == CHECKPOINT_EXPORT_VERSION, network_id, genesis.into_owned())
             }
             result => return Err(create_violation(describe_unexpected(1, "the header", result.err()))),
         };
@@ -50,12 +52,31 @@ pub fn audit_export(input: impl BufRead, expected_network_id: Option<Digest>) ->
         }
         let committee = verify_genesis(genesis)?;
         reader.allows_forced_outcomes = committee.get_parameters().allow_forced_draws;
-        let proof = read_chain_line(&mut reader, Promise::Saved, "the commit proof", |line| match line {
-            ChainLine::Commit { proof } => Some(proof),
-            _ => None,
-        })?;
+        let mut checkpoint = has_checkpoint.then(Vec::new);
+        let proof = loop {
+            let select_content = |line| match (line, &mut checkpoint) {
+                (ChainLine::Commit { proof }, _) => Some(Some(proof)),
+                (ChainLine::Checkpoint { part }, Some(checkpoint)) => {
+                    checkpoint.extend(part);
+                    Some(None)
+                }
+                _ => None,
+            };
+            if let Some(proof) =
+                read_chain_line(&mut reader, Promise::Saved, "the commit proof", select_content)?
+            {
+                break proof;
+            }
+        };
+        let chain = VerifiedChain::new(&committee, checkpoint.as_deref(), ChainCounts::default())
+            .map_err(|error| create_violation(format!("{error:#}")))?;
+        if let height @ Height(1..) = chain.get_start_height() {
+            report.notes.push(format!(
+                "the export starts after height {height}, and no block proves the beacon rounds and cutoffs that it states up to there"
+            ));
+        }
         let read_block = |height| read_height(&mut reader, height);
-        let chain = VerifiedChain::verify_blocks(&committee, proof.as_deref(), read_block, check_summary)?;
+        let chain = chain.verify_blocks(proof.as_deref(), read_block, check_summary)?;
         reader.allows_forced_outcomes = false;
         chain.add_to_report(report, None);
         report.set_verdict(
@@ -89,8 +110,8 @@ fn read_header(reader: &mut LineReader<impl BufRead>) -> anyhow::Result<Vec<u8>>
     let VersionLine::Header { format_version } =
         serde_json::from_slice(line).context("the first line is not the header of a Wildgate export")?;
     ensure!(
-        FormatVersion::from_repr(format_version).is_some(),
-        "the export's format_version is {format_version}; this release reads versions 1 to {GENESIS_FORMAT_VERSION}"
+        FormatVersion::from_repr(format_version).is_some() || format_version == CHECKPOINT_EXPORT_VERSION,
+        "the export's format_version is {format_version}; this release reads versions 1 to {GENESIS_FORMAT_VERSION} and {CHECKPOINT_EXPORT_VERSION}"
     );
     Ok(line.to_vec())
 }

@@ -17,7 +17,10 @@ mod hostile_validators;
 mod local_logs;
 mod network_audit;
 mod network_logs;
+mod prefix;
+mod prefix_audit;
 mod receipt_height;
+mod record_pass;
 mod records;
 mod remote_logs;
 mod repeated_keys;
@@ -26,6 +29,7 @@ mod snapshot;
 
 pub use export_audit::audit_export;
 pub use network_audit::{audit_data_dir, audit_run, export_log};
+pub use prefix_audit::audit_prefix;
 pub use report::{
     AuditReport, DrawTotals, LateDraw, LeaderTotals, MAX_LISTED_LATE_DRAW_COUNT, Promise, PromiseResult,
     Verdict,

@@ -12,6 +12,7 @@ use anyhow::anyhow;
 use rayon::prelude::*;
 use wildgate_control::history::MachineHistory;
 use wildgate_control::lock::is_running;
+use wildgate_control::retention::RetentionIndex;
 use wildgate_control::{DataDir, NetworkDescriptor};
 use wildgate_node::receipt_file::{has_last_receipt, read_receipt_height};
 use wildgate_payload::restore_payload;
@@ -43,6 +44,8 @@ pub struct LocalLogs {
     receipt_height: Height,
     /// Whether the logs were copied from a running network, and so are from different moments.
     is_running_copy: bool,
+    /// The shards up to this height are removed.
+    audited_height: Height,
 }
 
 /// `Ok(Err(_))` describes a log that is absent or destroyed, which the promises allow.
@@ -115,7 +118,7 @@ impl LocalLogs {
                 // A gateway's last confirmations before a stop may be only in its directory.
                 let is_complete = gateways.is_complete
                     && (descriptor.supervisor_pid.is_some()
-                        || logs.count_gateway_logs() == descriptor.gateways.len());
+                        || logs.list_gateway_logs().count() == descriptor.gateways.len());
                 let voted_height = (!is_complete)
                     .then(|| logs.find_unproven_commit(descriptor, &history, gateways.is_complete));
                 gateways.max_height.max(stored_height).max(voted_height.flatten().unwrap_or_default())
@@ -128,8 +131,21 @@ impl LocalLogs {
         }
     }
 
-    fn count_gateway_logs(&self) -> usize {
-        self.logs.iter().filter(|log| matches!(log.owner, Peer::Producer(_))).count()
+    fn list_gateway_logs(&self) -> impl Iterator<Item = &LogReader> {
+        self.logs.iter().filter(|log| matches!(log.owner, Peer::Producer(_))).map(|log| &log.reader)
+    }
+
+    fn read_gateway_copy(&self, height: Height) -> Result<Vec<Blob>, AuditError> {
+        let read_payloads = |log: &LogReader| match log.read_data(height)? {
+            BlockData::Payloads(payloads) => {
+                Some(payloads.into_iter().map(|payload| payload.bytes).collect())
+            }
+            BlockData::Shards(_) => None,
+        };
+        let payloads = self.list_gateway_logs().find_map(read_payloads);
+        Ok(payloads.ok_or_else(|| {
+            anyhow!("height {height} has no shards any more, and no gateway has its records")
+        })?)
     }
 
     /// An older copy of a log is intact, but lacks votes that the certificates in the other logs have.
@@ -207,7 +223,7 @@ impl LocalLogs {
         height
     }
 
-    fn open_snapshots(
+    pub fn open_snapshots(
         committee: &Arc<Committee>,
         data_dir: &DataDir,
         descriptor: &NetworkDescriptor,
@@ -252,6 +268,7 @@ impl LocalLogs {
             heads,
             receipt_height: Height(0),
             is_running_copy,
+            audited_height: RetentionIndex::read_from(data_dir)?.get_audited_height(),
         };
         // A network that `descriptor` describes as stopped may have resumed since.
         local_logs.reopen_shorter_logs(data_dir);
@@ -276,6 +293,9 @@ impl LocalLogs {
 
     fn restore_block(&self, block: &Block) -> Result<Vec<Blob>, AuditError> {
         let (height, hash) = (block.get_height(), block.compute_hash());
+        if height <= self.audited_height {
+            return self.read_gateway_copy(height);
+        }
         let required_count = usize::from(self.committee.get_parameters().data_shards);
         let mut shards_by_batch = vec![Vec::new(); block.batches.len()];
         let mut read_error = None;
@@ -343,6 +363,14 @@ impl NetworkLogs for LocalLogs {
                 || reader.list_uncommitted_blocks().iter().any(is_empty_block)
         });
         holders.count() >= self.committee.get_parameters().data_shards.into()
+    }
+
+    fn has_gateway_copy(&self, first_height: Height, last_height: Height) -> bool {
+        self.list_gateway_logs().any(|log| {
+            log.get_first_height() <= first_height
+                && log.get_committed_height() >= last_height
+                && log.list_missing_heights(first_height, 1).iter().all(|&height| height > last_height)
+        })
     }
 
     fn restore_payloads(&self, blocks: &[Block]) -> Result<Vec<Blob>, AuditError> {

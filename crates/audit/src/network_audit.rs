@@ -6,30 +6,25 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use rayon::prelude::*;
 use wildgate_control::lock::is_running;
+use wildgate_control::retention::RetentionIndex;
 use wildgate_control::{ConfirmedBlock, DataDir, NetworkDescriptor};
-use wildgate_findings::LogInspector;
-use wildgate_payload::{DecodedBatch, decode_batch};
-use wildgate_types::{Blob, Committee, Height, ValidatorIndex};
+use wildgate_types::{CHECKPOINT_PART_BYTES, CommitProof, Committee, Height, ValidatorIndex};
 
-use crate::app_findings::{inspect_batch, read_finding_settings};
+use crate::app_findings::read_finding_settings;
 use crate::chain::{VerifiedChain, verify_genesis};
 use crate::confirmations::{check_confirmations, fetch_confirmations, read_history};
-use crate::export::ChainLine;
+use crate::export::{CHECKPOINT_EXPORT_VERSION, ChainLine};
 use crate::export_writer::ExportWriter;
 use crate::hostile_validators::list_hostile_validators;
 use crate::local_logs::LocalLogs;
 use crate::network_logs::{Head, NetworkLogs};
-use crate::records::{LocatedBatch, RecordTotals, locate_batches, split_windows};
+use crate::prefix::Prefix;
+use crate::record_pass::{PendingDraws, RecordPass};
 use crate::remote_logs::RemoteLogs;
 use crate::repeated_keys::check_keys;
 use crate::report::AuditError;
 use crate::{AuditReport, Promise, Verdict};
-
-/// The outcomes of one batch that are in memory at one time: at most 10 MB.
-const WINDOW_DRAW_COUNT: usize = 128;
-const MIN_TASK_DRAW_COUNT: usize = 8;
 
 const PROMISES: [Promise; 8] = [
     Promise::Saved,
@@ -55,12 +50,12 @@ pub fn audit_run(
     start_height: Height,
     confirmed: Option<ConfirmedBlock>,
 ) -> anyhow::Result<AuditReport> {
-    audit_network(data_dir, start_height, confirmed, ExportWriter(None), &mut |_| Ok(()))
+    audit_network(data_dir, start_height, confirmed, ExportWriter(None), None)
 }
 
 /// Like [`audit_data_dir`], and writes the export to `output`. It is incomplete if the audit fails.
 pub fn export_log(data_dir: &Path, output: &mut dyn Write) -> anyhow::Result<AuditReport> {
-    audit_network(data_dir, Height(0), None, ExportWriter(Some(output)), &mut |_| Ok(()))
+    audit_network(data_dir, Height(0), None, ExportWriter(Some(output)), None)
 }
 
 /// The logs of a network whose audit has passed.
@@ -69,13 +64,15 @@ pub(crate) struct AuditedLogs<'a> {
     pub logs: &'a dyn NetworkLogs,
     pub hostile_validators: &'a [ValidatorIndex],
     pub report: &'a AuditReport,
+    /// The logs have every block and payload above it.
+    pub start_height: Height,
 }
 
 type ReadLogs<'a> = &'a mut dyn FnMut(&AuditedLogs) -> anyhow::Result<()>;
 
 /// Like [`audit_data_dir`], and calls `read_logs` if the audit passes.
 pub(crate) fn audit_and_read(data_dir: &Path, read_logs: ReadLogs) -> anyhow::Result<AuditReport> {
-    audit_network(data_dir, Height(0), None, ExportWriter(None), read_logs)
+    audit_network(data_dir, Height(0), None, ExportWriter(None), Some(read_logs))
 }
 
 fn audit_network(
@@ -83,11 +80,12 @@ fn audit_network(
     start_height: Height,
     confirmed: Option<ConfirmedBlock>,
     mut output: ExportWriter,
-    read_logs: ReadLogs,
+    read_logs: Option<ReadLogs>,
 ) -> anyhow::Result<AuditReport> {
     let descriptor = NetworkDescriptor::read_from(data_dir)?;
     let data_dir = DataDir::new(data_dir)?;
-    let genesis = data_dir.read_genesis()?;
+    let _retention_lock = RetentionIndex::block_changes(&data_dir)?;
+    let (genesis, index) = (data_dir.read_genesis()?, RetentionIndex::read_from(&data_dir)?);
     let network_id = genesis.compute_network_id();
     ensure!(
         network_id == descriptor.network_id,
@@ -114,7 +112,17 @@ fn audit_network(
                 &mut report.notes,
             )?)
         };
-        let chain = verify_chain(&committee, logs.as_ref(), &mut output)?;
+        // Only a copy of the log needs the records that an earlier audit has covered.
+        let is_copied = output.0.is_some() || read_logs.is_some();
+        let audited_height = index.get_audited_height();
+        let prefix_height = if is_copied { find_copy_start(&index, logs.as_ref()) } else { audited_height };
+        let prefix = Prefix::read_from(&data_dir, prefix_height)?;
+        if audited_height > Height(0) {
+            report.notes.push(format!(
+                "heights 1 to {audited_height} were audited before `retain` removed their shards"
+            ));
+        }
+        let chain = verify_chain(&committee, logs.as_ref(), &prefix, logs.get_proof().as_ref(), &mut output)?;
         chain.add_to_report(report, Some(&hostile));
         report.set_verdict(Promise::Agreement, Verdict::Passed, compare_heads(&chain, logs.get_heads())?);
         // A later block shows no loss: the directory may be an intact backup of a network that has continued.
@@ -127,10 +135,10 @@ fn audit_network(
         }
         check_confirmations(&confirmations, &chain, logs.as_ref())?;
 
-        let mut inspector = LogInspector::new(read_finding_settings(&data_dir), start_height);
-        let mut run_draws = crate::DrawTotals::default();
-        let mut totals =
-            verify_records(logs.as_ref(), &chain, start_height, &mut run_draws, &mut inspector, &mut output)?;
+        let settings = read_finding_settings(&data_dir);
+        let mut pass = RecordPass::new(&chain, &prefix, settings, start_height, PendingDraws::Counted);
+        pass.verify_records(logs.as_ref(), &mut output)?;
+        let RecordPass { mut totals, run_draws, inspector, .. } = pass;
         report.run_draws = Some(run_draws);
         report.findings = inspector.list_findings();
         totals.add_to_report(report, chain.get_committee().get_format_version());
@@ -141,7 +149,9 @@ fn audit_network(
                 "{count} batches were encoded wrongly by their writer and read as placeholders"
             ));
         }
-        let key_count = check_keys(&mut totals, logs.as_ref(), &chain, &descriptor, &mut report.notes)?;
+        let earlier_keys = Prefix::read_from(&data_dir, audited_height)?.totals.keys;
+        let key_count =
+            check_keys(&mut totals, &earlier_keys, logs.as_ref(), &chain, &descriptor, &mut report.notes)?;
         let detail = format!("{key_count} keys were each saved once");
         report.set_verdict(Promise::Idempotency, Verdict::Passed, detail);
         let blocks = confirmations
@@ -167,33 +177,50 @@ fn audit_network(
             );
             report.set_verdict(Promise::Saved, Verdict::Inconclusive, detail);
         }
-        if report.promises.iter().all(|result| result.verdict == Verdict::Passed) {
+        if let Some(read_logs) = read_logs
+            && report.promises.iter().all(|result| result.verdict == Verdict::Passed)
+        {
             read_logs(&AuditedLogs {
                 committee: &committee,
                 logs: logs.as_ref(),
                 hostile_validators: &hostile,
                 report,
+                start_height: prefix_height,
             })?;
         }
         Ok(())
     })
 }
 
-fn verify_chain(
+/// The end of the shortest prefix after which the shards and the gateways' copies have every record.
+fn find_copy_start(index: &RetentionIndex, logs: &dyn NetworkLogs) -> Height {
+    let ranges = index.prefix_heights.windows(2).rev();
+    let copied_ranges = ranges.take_while(|range| logs.has_gateway_copy(range[0].get_next(), range[1]));
+    copied_ranges.last().map_or(index.get_audited_height(), |range| range[0])
+}
+
+/// Verifies the blocks after `prefix` that `proof` commits.
+pub(crate) fn verify_chain(
     committee: &Arc<Committee>,
     logs: &dyn NetworkLogs,
+    prefix: &Prefix,
+    proof: Option<&CommitProof>,
     output: &mut ExportWriter,
 ) -> Result<VerifiedChain, AuditError> {
-    let proof = logs.get_proof();
     output.write_line(&ChainLine::Header {
-        format_version: committee.get_genesis().format_version,
+        format_version: match prefix.checkpoint {
+            Some(_) => CHECKPOINT_EXPORT_VERSION,
+            None => committee.get_genesis().format_version,
+        },
         network_id: committee.get_network_id(),
         genesis: Cow::Borrowed(committee.get_genesis()),
     })?;
-    output.write_line(&ChainLine::Commit { proof: proof.as_ref().map(Cow::Borrowed) })?;
-    VerifiedChain::verify_blocks(
-        committee,
-        proof.as_ref(),
+    for part in prefix.checkpoint.iter().flat_map(|checkpoint| checkpoint.chunks(CHECKPOINT_PART_BYTES)) {
+        output.write_line(&ChainLine::Checkpoint { part: part.to_vec() })?;
+    }
+    output.write_line(&ChainLine::Commit { proof: proof.map(Cow::Borrowed) })?;
+    prefix.start_chain(committee)?.verify_blocks(
+        proof,
         |height| {
             Ok((
                 logs.read_block(height)
@@ -206,10 +233,10 @@ fn verify_chain(
 }
 
 /// Returns the detail of the verdict. A node that lags agrees.
-fn compare_heads(chain: &VerifiedChain, heads: &[Head]) -> Result<String, AuditError> {
-    if let Some(Head { owner, height, hash }) =
-        heads.iter().find(|head| chain.get_hash(head.height) != Some(head.hash))
-    {
+pub(crate) fn compare_heads(chain: &VerifiedChain, heads: &[Head]) -> Result<String, AuditError> {
+    if let Some(Head { owner, height, hash }) = heads.iter().find(|head| {
+        head.height >= chain.get_start_height() && chain.get_hash(head.height) != Some(head.hash)
+    }) {
         let expected = chain.get_hash(*height).map_or("no block".to_owned(), |hash| format!("block {hash}"));
         let detail = format!(
             "{owner} committed block {hash} at height {height}, where the longest chain has {expected}"
@@ -218,50 +245,4 @@ fn compare_heads(chain: &VerifiedChain, heads: &[Head]) -> Result<String, AuditE
     }
     let lowest_height = heads.iter().map(|head| head.height).min().unwrap_or_default();
     Ok(format!("{} logs hold the same blocks; the shortest ends at height {lowest_height}", heads.len()))
-}
-
-fn verify_records(
-    logs: &dyn NetworkLogs,
-    chain: &VerifiedChain,
-    start_height: Height,
-    run_draws: &mut crate::DrawTotals,
-    inspector: &mut LogInspector,
-    output: &mut ExportWriter,
-) -> Result<RecordTotals, AuditError> {
-    let mut totals = RecordTotals::default();
-    for blocks in split_windows(chain.list_batch_blocks()) {
-        let payloads: Vec<_> = locate_batches(blocks).zip(logs.restore_payloads(blocks)?).collect();
-        let verify = |(batch, payload): (LocatedBatch<'_>, Blob)| {
-            let records = decode_batch(chain.get_committee(), batch.header, &payload);
-            (total_batch(chain, &batch, &records), records)
-        };
-        let (batch_totals, records): (Vec<_>, Vec<_>) =
-            payloads.into_par_iter().with_max_len(1).map(verify).unzip();
-        for (batch, batch_totals) in locate_batches(blocks).zip(batch_totals) {
-            if batch.height > start_height {
-                run_draws.append_totals(&batch_totals.draws);
-            }
-            totals.append_batch(batch_totals);
-        }
-        let batches: Vec<_> = locate_batches(blocks).zip(records).collect();
-        batches.iter().for_each(|(batch, records)| inspect_batch(inspector, chain, batch, records));
-        output.write_records(chain, &batches)?;
-    }
-    Ok(totals)
-}
-
-fn total_batch(chain: &VerifiedChain, batch: &LocatedBatch, records: &DecodedBatch) -> RecordTotals {
-    let mut totals = RecordTotals::default();
-    totals.add_batch(batch.header, records.is_placeholder());
-    totals.add_requests(batch, records.list_requests());
-    let resolve_draw = |&index: &usize| {
-        let (record, request) = records.get_record(index).zip(records.parse_draw(index))?;
-        Some(chain.resolve_draw(batch.get_position(index), batch.height, record, &request))
-    };
-    for indexes in Vec::from_iter(records.list_draw_indexes()).chunks(WINDOW_DRAW_COUNT) {
-        let draws: Vec<_> =
-            indexes.par_iter().with_min_len(MIN_TASK_DRAW_COUNT).filter_map(resolve_draw).collect();
-        draws.iter().for_each(|draw| totals.add_draw(draw));
-    }
-    totals
 }

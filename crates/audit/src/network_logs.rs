@@ -29,6 +29,12 @@ pub(crate) trait NetworkLogs {
         true
     }
 
-    /// The payload of each batch of `blocks`, restored from verified shards.
+    /// Whether a gateway has every payload from `first_height` to `last_height`.
+    fn has_gateway_copy(&self, _first_height: Height, _last_height: Height) -> bool {
+        false
+    }
+
+    /// The payload of each batch of `blocks`, restored from verified shards. Where `retain` has removed those, it is a
+    /// gateway's copy.
     fn restore_payloads(&self, blocks: &[Block]) -> Result<Vec<Blob>, AuditError>;
 }

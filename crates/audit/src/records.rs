@@ -1,6 +1,8 @@
 //! What the second pass keeps of each batch: counts, draws and idempotency keys.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 use wildgate_payload::RequestSpan;
 use wildgate_types::{BatchHeader, Block, Digest, FormatVersion, Height, Position, encode_value, hash_parts};
 
@@ -60,17 +62,18 @@ pub fn locate_batches(blocks: &[Block]) -> impl Iterator<Item = LocatedBatch<'_>
 }
 
 /// A hash of an idempotency key, with the position of its request.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct KeyUse([u8; 16], Position);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct KeyUse(pub [u8; 16], pub Position);
 
 /// The totals of one batch, or of the log up to some batch.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct RecordTotals {
     record_count: u64,
     batch_count: u64,
     undecodable_batch_count: u64,
     pub draws: DrawTotals,
-    key_uses: Vec<KeyUse>,
+    #[serde(skip)]
+    pub key_uses: Vec<KeyUse>,
 }
 
 fn extend_hash(hash: &mut Digest, bytes: &[u8]) {

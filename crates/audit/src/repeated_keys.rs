@@ -10,6 +10,7 @@ use wildgate_types::{Block, Position, ProducerId};
 use crate::Promise;
 use crate::chain::VerifiedChain;
 use crate::network_logs::NetworkLogs;
+use crate::prefix::PrefixKeys;
 use crate::records::{LocatedBatch, RecordTotals, locate_batches};
 use crate::report::AuditError;
 
@@ -19,25 +20,36 @@ use crate::report::AuditError;
 /// wrote no such fence, and scoped a key to its gateway.
 pub(crate) fn check_keys(
     totals: &mut RecordTotals,
+    earlier: &PrefixKeys,
     logs: &dyn NetworkLogs,
     chain: &VerifiedChain,
     descriptor: &NetworkDescriptor,
     notes: &mut Vec<String>,
 ) -> Result<usize, AuditError> {
-    let first_lease = locate_batches(chain.list_batch_blocks()).find(|batch| batch.header.is_lease_fence());
+    let lease_position = earlier.find_lease_position(chain);
+    totals.key_uses.retain(|key_use| key_use.1 >= earlier.end_position);
+    totals.key_uses.extend(&earlier.key_uses);
     let is_gateway =
         |producer: ProducerId| descriptor.gateways.iter().any(|gateway| gateway.index == producer.0);
-    let mut key_count = 0;
+    let mut key_count = earlier.key_count;
     for positions in totals.group_key_uses() {
-        if positions.len() == 1 {
-            key_count += 1;
+        let (use_count, mut positions) = (positions.len(), positions.peekable());
+        let earlier_use =
+            std::iter::from_fn(|| positions.next_if(|&position| position < earlier.end_position)).last();
+        if use_count == 1 {
+            key_count += usize::from(earlier_use.is_none());
             continue;
         }
         // By writer: its last request with this key, and whether that is its only one.
         let (mut last_uses, mut last_gateway_use) = (BTreeMap::new(), None);
         for position in positions {
             let producer = find_batch(chain, position).2.header.producer;
-            let has_lease = first_lease.is_some_and(|fence| fence.first_position <= position);
+            if let Some(first) =
+                earlier_use.filter(|&first| is_gateway(producer) && position < earlier.find_expiry(first))
+            {
+                return Err(create_violation(first, position));
+            }
+            let has_lease = lease_position.is_some_and(|lease_position| lease_position <= position);
             if is_gateway(producer)
                 && let Some(first) = last_gateway_use.replace(position).filter(|_| has_lease)
             {
@@ -68,7 +80,7 @@ fn create_violation(first: Position, second: Position) -> AuditError {
 }
 
 /// The block with the record at `position`, and the index of its batch in that block.
-fn find_batch(chain: &VerifiedChain, position: Position) -> (&[Block], usize, LocatedBatch<'_>) {
+pub(crate) fn find_batch(chain: &VerifiedChain, position: Position) -> (&[Block], usize, LocatedBatch<'_>) {
     let block_index = chain.list_batch_blocks().partition_point(|block| block.get_end_position() <= position);
     let blocks = &chain.list_batch_blocks()[block_index..=block_index];
     let batches = locate_batches(blocks).take_while(|batch| batch.first_position <= position);

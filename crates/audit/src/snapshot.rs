@@ -30,6 +30,7 @@ pub fn save_snapshot(data_dir: &Path, output: &mut dyn Write) -> Result<AuditRep
     audit_and_read(data_dir, &mut |audited| {
         // After the chain, so that the operators' files have every round that was signed before its last block.
         let mut manifest = SnapshotManifest::read_directory(&directory)?;
+        manifest.read_prefixes(&directory, audited.start_height)?;
         if descriptor.machines.len() > 1 || manifest.node_files.is_empty() {
             let mut node_files = fetch_node_files(&descriptor)?;
             node_files.retain(|remote| manifest.node_files.iter().all(|local| local.node != remote.node));
@@ -64,13 +65,15 @@ fn list_full_blocks(audited: &AuditedLogs) -> impl Iterator<Item = Result<FullBl
             if height == end_height { child.clone() } else { audited.logs.read_block(Height(height)) };
         block.with_context(|| format!("cannot read the block at height {height}"))
     };
-    let windows = (1..=end_height).step_by(WINDOW_BLOCK_COUNT as usize).flat_map(move |first_height| {
-        let heights = first_height..=end_height.min(first_height + WINDOW_BLOCK_COUNT - 1);
-        match heights.map(&read_block).collect::<Result<Vec<_>>>() {
-            Ok(blocks) => split_windows(&blocks).map(|window| Ok(window.to_vec())).collect(),
-            Err(error) => vec![Err(error)],
-        }
-    });
+    let windows = (audited.start_height.0 + 1..=end_height).step_by(WINDOW_BLOCK_COUNT as usize).flat_map(
+        move |first_height| {
+            let heights = first_height..=end_height.min(first_height + WINDOW_BLOCK_COUNT - 1);
+            match heights.map(&read_block).collect::<Result<Vec<_>>>() {
+                Ok(blocks) => split_windows(&blocks).map(|window| Ok(window.to_vec())).collect(),
+                Err(error) => vec![Err(error)],
+            }
+        },
+    );
     windows.flat_map(|blocks| match blocks.and_then(|blocks| attach_payloads(audited, blocks)) {
         Ok(blocks) => blocks.into_iter().map(Ok).collect(),
         Err(error) => vec![Err(error)],

@@ -1,41 +1,98 @@
-//! Reads the log and the heights back after the load.
+//! Reads the log and the heights back: after the load, and with `retain` during it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use serde::Serialize;
+use wildgate_api::HeightSummary;
 use wildgate_consensus::Schedule;
-use wildgate_sdk::{BeaconState, Client, LeaderSource};
+use wildgate_sdk::{BeaconState, Client, Error, LeaderSource};
 use wildgate_types::{Committee, Epoch, Height, Position};
 
-use crate::ledger::LogScope;
+use crate::ledger::split_buckets;
 use crate::load::Load;
 
 const CONCURRENT_READ_COUNT: usize = 4;
+const PAGE_HEIGHT_COUNT: usize = 1_000;
+/// Short, so that the reads do not reach the gateway in bursts.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Compares every record in `scope` with the receipts; differences become violations of the ledger.
-pub(crate) async fn check_log(client: &Client, load: &Arc<Load>, scope: LogScope) -> Result<()> {
-    let (indexes, scope) = (load.ledger.list_buckets(&scope.positions), Arc::new(scope));
-    let check_bucket = |index| {
-        let (client, load, scope) = (client.clone(), load.clone(), scope.clone());
-        let task = tokio::spawn(async move {
-            let mut check = load.ledger.start_check(index, &scope);
-            while !check.positions.is_empty() {
-                let (from, limit) = (check.positions.start, check.positions.end - check.positions.start);
-                check.check_page(&client.read_record_page(Position(from), limit as usize).await?)?;
-            }
-            check.finish_check();
-            anyhow::Ok(())
-        });
-        async { task.await? }
-    };
-    futures::stream::iter(indexes)
-        .map(check_bucket)
-        .buffer_unordered(CONCURRENT_READ_COUNT)
-        .try_collect()
-        .await
+/// Reads the run's records and heights once each.
+pub(crate) struct LogReader {
+    client: Client,
+    load: Arc<Load>,
+    /// See `Ledger::start_check`.
+    tag: Option<Arc<str>>,
+    /// The first position that is not checked.
+    position: AtomicU64,
+    /// Consecutive. They are read during the load only if the network removes history.
+    heights: Mutex<Vec<HeightSummary>>,
+}
+
+impl LogReader {
+    pub fn new(client: Client, load: Arc<Load>, position: u64, tag: Option<&str>) -> Self {
+        Self { client, load, tag: tag.map(Arc::from), position: position.into(), heights: Mutex::default() }
+    }
+
+    /// Compares the further records up to the log's end with the receipts, and returns their count. Differences become
+    /// violations of the ledger.
+    pub async fn check_new_records(&self) -> Result<u64> {
+        let end_position = self.client.get_status().await?.record_count;
+        let start_position = self.position.fetch_max(end_position, Ordering::Relaxed);
+        let check_range = |positions| {
+            let (client, load, tag) = (self.client.clone(), self.load.clone(), self.tag.clone());
+            let task = tokio::spawn(async move {
+                let mut check = load.ledger.start_check(positions, tag.as_deref());
+                while !check.positions.is_empty() {
+                    let (from, limit) = (check.positions.start, check.positions.end - check.positions.start);
+                    check.check_page(&client.read_record_page(Position(from), limit as usize).await?)?;
+                }
+                anyhow::Ok(())
+            });
+            async { task.await? }
+        };
+        let checks = futures::stream::iter(split_buckets(start_position..end_position)).map(check_range);
+        checks.buffer_unordered(CONCURRENT_READ_COUNT).try_collect::<()>().await?;
+        Ok(end_position.saturating_sub(start_position))
+    }
+
+    /// Reads the records and the heights from `height` on before `retain` removes them, until `is_done` is set.
+    pub async fn follow_log(&self, mut height: Height, is_done: &AtomicBool) -> Result<()> {
+        while !is_done.load(Ordering::Relaxed) {
+            self.check_new_records().await?;
+            let page = match self.client.read_heights(height, PAGE_HEIGHT_COUNT).await {
+                // The heights before the run may be gone already.
+                Err(Error::Problem(problem))
+                    if problem.get_first_height().is_some() && self.heights.lock().is_empty() =>
+                {
+                    height = problem.get_first_height().unwrap_or(height);
+                    continue;
+                }
+                result => result?,
+            };
+            height = Height(height.0 + page.len() as u64);
+            self.heights.lock().extend(page);
+            tokio::time::sleep(FOLLOW_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    async fn read_heights(&self, from: Height, limit: usize) -> Result<Vec<HeightSummary>, Error> {
+        let stored = {
+            let heights = self.heights.lock();
+            let index = heights.binary_search_by_key(&from, |summary| summary.height);
+            index.map(|index| heights[index..].iter().take(limit).cloned().collect())
+        };
+        match stored {
+            Ok(page) => Ok(page),
+            Err(_) => self.client.read_heights(from, limit).await,
+        }
+    }
 }
 
 /// The faults that the load met, as the log shows them.
@@ -51,7 +108,7 @@ pub struct ChainSummary {
 
 /// Summarizes the heights after `start_height`, up to `end_height`.
 pub(crate) async fn summarize_chain(
-    client: &Client,
+    log: &LogReader,
     committee: &Committee,
     (start_height, end_height): (Height, Height),
     hostile_validators: &BTreeSet<u16>,
@@ -59,7 +116,7 @@ pub(crate) async fn summarize_chain(
     let (mut summary, mut last_attempts) = (ChainSummary::default(), BTreeMap::new());
     let mut height = start_height;
     while height < end_height {
-        let page = client.read_heights(height.get_next(), (end_height.0 - height.0) as usize).await?;
+        let page = log.read_heights(height.get_next(), (end_height.0 - height.0) as usize).await?;
         height = page.last().with_context(|| format!("the gateway has no height after {height}"))?.height;
         for entry in page {
             summary.block_count += 1;
@@ -69,7 +126,7 @@ pub(crate) async fn summarize_chain(
         }
     }
     for (epoch, last_attempt) in last_attempts {
-        let schedule = read_schedule(client, committee, epoch).await?;
+        let Some(schedule) = read_schedule(log, committee, epoch).await? else { continue };
         for attempt in 0..=last_attempt {
             summary.turn_count += 1;
             summary.hostile_turn_count +=
@@ -79,11 +136,20 @@ pub(crate) async fn summarize_chain(
     Ok(summary)
 }
 
-pub(crate) async fn read_schedule(client: &Client, committee: &Committee, epoch: Epoch) -> Result<Schedule> {
+/// `None` for an epoch whose start `retain` had removed before the run.
+pub(crate) async fn read_schedule(
+    log: &LogReader,
+    committee: &Committee,
+    epoch: Epoch,
+) -> Result<Option<Schedule>> {
     let height = Height(epoch.0 * u64::from(committee.get_parameters().epoch_length));
-    let seed = match client.read_heights(height, 1).await?.pop().map(|entry| entry.beacon) {
+    let mut page = match log.read_heights(height, 1).await {
+        Err(Error::Problem(problem)) if problem.get_first_height().is_some() => return Ok(None),
+        result => result?,
+    };
+    let seed = match page.pop().map(|entry| entry.beacon) {
         Some(BeaconState::Value { value, .. }) => Some(value),
         _ => None,
     };
-    Ok(Schedule::new(committee, epoch, seed))
+    Ok(Some(Schedule::new(committee, epoch, seed)))
 }

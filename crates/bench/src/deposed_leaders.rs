@@ -12,10 +12,9 @@ use wildgate_control::timeline::OutageCause;
 use wildgate_control::{NetworkState, Timeline};
 use wildgate_node::build_http_client;
 use wildgate_node::role::Role;
-use wildgate_sdk::Client;
 use wildgate_types::{Committee, View};
 
-use crate::chain::read_schedule;
+use crate::chain::{LogReader, read_schedule};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// The timeline's resolution. It may not show a restart that takes less.
@@ -57,14 +56,15 @@ fn merge_entries(entries: impl Iterator<Item = TimedOutViews>) -> ViewSpans {
 }
 
 pub(crate) async fn count_honest_timeouts(
-    client: &Client,
+    log: &LogReader,
     committee: &Committee,
     views: &ViewSpans,
     timeline: &Timeline,
 ) -> Result<u64> {
     let mut count = 0;
     for (view, span) in views {
-        let leader = read_schedule(client, committee, view.epoch).await?.get_leader(view.attempt);
+        let Some(schedule) = read_schedule(log, committee, view.epoch).await? else { continue };
+        let leader = schedule.get_leader(view.attempt);
         count += u64::from(!is_under_fault(timeline, leader.0, span));
     }
     Ok(count)

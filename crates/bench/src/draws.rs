@@ -64,7 +64,7 @@ impl DrawTracker {
         round: Round,
         position: Position,
     ) -> Result<()> {
-        client.wait_for_draw(position, Duration::MAX).await?;
+        let ready_draw = client.wait_for_draw(position, Duration::MAX).await?;
         let signature = client.get_beacon_round(round).await?.signature;
         ensure!(
             committee.get_scheme().verify_beacon_round(round, &signature),
@@ -79,7 +79,11 @@ impl DrawTracker {
             .take(PAGE_DRAW_COUNT)
             .count();
         let limit = PAGE_DRAW_COUNT.min(pending_count + pending_count / 8 + PAGE_MARGIN_COUNT);
-        let draws = client.read_draws(position, limit).await?;
+        let draws = match client.read_draws(position, limit).await {
+            // `retain` keeps a draw that was pending for long, but not its page.
+            Err(error) if error.get_first_position().is_some() => vec![ready_draw],
+            result => result?,
+        };
         let now = Instant::now();
         let first =
             draws.first().with_context(|| format!("the page of draws from position {position} is empty"))?;

@@ -27,10 +27,18 @@ fn hash_placement(position: u64, height: u64, record_hash: u64) -> u64 {
     xxh3_64_with_seed([position.to_le_bytes(), height.to_le_bytes()].as_flattened(), record_hash)
 }
 
-#[derive(Clone)]
+type Bitmap = [u64; BUCKET_RECORD_COUNT as usize / 64];
+
+struct ReadRecord {
+    position: u64,
+    height: u64,
+    record_hash: u64,
+}
+
 struct Bucket {
+    /// Each receipt's records are added, and each record that is read is subtracted.
     sum: u64,
-    bitmap: [u64; BUCKET_RECORD_COUNT as usize / 64],
+    bitmap: Bitmap,
 }
 
 impl Default for Bucket {
@@ -50,6 +58,8 @@ pub(crate) struct Ledger {
     buckets: Mutex<BTreeMap<u64, Bucket>>,
     /// The hashes of records that were sent and got no receipt. Each may be in the log once.
     unconfirmed: Mutex<HashSet<u64>>,
+    /// This run's records that had no receipt when they were read.
+    unmatched: Mutex<Vec<ReadRecord>>,
     violations: Mutex<Vec<String>>,
 }
 
@@ -85,39 +95,54 @@ impl Ledger {
         self.unconfirmed.lock().extend(record_hashes);
     }
 
-    /// The buckets that overlap `positions`, and those that receipts name outside of them.
-    pub fn list_buckets(&self, positions: &Range<u64>) -> std::collections::BTreeSet<u64> {
-        let overlapping = positions.start / BUCKET_RECORD_COUNT..positions.end.div_ceil(BUCKET_RECORD_COUNT);
-        self.buckets.lock().keys().copied().chain(overlapping).collect()
+    /// Starts to compare `positions` with the receipts, which may also arrive later. Each position is checked once. `tag` is
+    /// the text that marks this run's records, if other writers may have used the network too.
+    pub fn start_check<'a>(&'a self, positions: Range<u64>, tag: Option<&'a str>) -> RangeCheck<'a> {
+        let index = positions.start / BUCKET_RECORD_COUNT;
+        assert!(positions.end <= (index + 1) * BUCKET_RECORD_COUNT, "{positions:?} spans several buckets");
+        let bitmap = self.buckets.lock().entry(index).or_default().bitmap;
+        RangeCheck { ledger: self, tag, positions, bitmap }
     }
 
-    /// Starts to compare bucket `index` with the part of it that is in `log.positions`.
-    pub fn start_check<'a>(&'a self, index: u64, log: &'a LogScope) -> BucketCheck<'a> {
-        let start = index * BUCKET_RECORD_COUNT;
-        let positions = start.max(log.positions.start)..(start + BUCKET_RECORD_COUNT).min(log.positions.end);
-        let bucket = self.buckets.lock().get(&index).cloned().unwrap_or_default();
-        BucketCheck { ledger: self, log, index, positions, bucket }
+    /// Call it once every receipt is added, and the whole log is checked.
+    pub fn finish_checks(&self) {
+        let mut buckets = self.buckets.lock();
+        for ReadRecord { position, height, record_hash } in self.unmatched.lock().drain(..) {
+            let (bucket, (word_index, mask)) =
+                (buckets.entry(position / BUCKET_RECORD_COUNT).or_default(), Bucket::locate_bit(position));
+            if bucket.bitmap[word_index] & mask != 0 {
+                bucket.sum = bucket.sum.wrapping_sub(hash_placement(position, height, record_hash));
+            } else if !self.unconfirmed.lock().remove(&record_hash) {
+                self.report_violation(format!(
+                    "the record at position {position} is a duplicate, was refused, or was never sent"
+                ));
+            }
+        }
+        for (index, _) in buckets.iter().filter(|(_, bucket)| bucket.sum != 0) {
+            let (first, last) = (index * BUCKET_RECORD_COUNT, (index + 1) * BUCKET_RECORD_COUNT - 1);
+            self.report_violation(format!("the log differs from a receipt in positions {first} to {last}"));
+        }
     }
 }
 
-/// The part of the log that was written during the run.
-pub(crate) struct LogScope {
-    pub positions: Range<u64>,
-    /// The text that marks this run's records, if other writers may have used the network too.
-    pub tag: Option<String>,
+/// Splits `positions` into the ranges that `Ledger::start_check` accepts.
+pub(crate) fn split_buckets(positions: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let indexes = positions.start / BUCKET_RECORD_COUNT..positions.end.div_ceil(BUCKET_RECORD_COUNT);
+    indexes.map(move |index| {
+        positions.start.max(index * BUCKET_RECORD_COUNT)..positions.end.min((index + 1) * BUCKET_RECORD_COUNT)
+    })
 }
 
-pub(crate) struct BucketCheck<'a> {
+pub(crate) struct RangeCheck<'a> {
     ledger: &'a Ledger,
-    log: &'a LogScope,
-    index: u64,
+    tag: Option<&'a str>,
     /// The positions that remain to be read.
     pub positions: Range<u64>,
-    /// Each record that is read is subtracted from `sum`.
-    bucket: Bucket,
+    /// That of the bucket at the start of the check.
+    bitmap: Bitmap,
 }
 
-impl BucketCheck<'_> {
+impl RangeCheck<'_> {
     /// `body` is the response to `GET /v1/records` for `self.positions`.
     pub fn check_page(&mut self, body: &[u8]) -> Result<()> {
         #[derive(Deserialize)]
@@ -131,36 +156,25 @@ impl BucketCheck<'_> {
             "the log has no record at position {}",
             self.positions.start
         );
+        let (index, mut sum) = (self.positions.start / BUCKET_RECORD_COUNT, 0_u64);
         for record in page.records {
             let (position, height, fields) = split_record(record.get())
                 .filter(|(position, ..)| Some(*position) == self.positions.next())
                 .with_context(|| format!("a record is malformed or out of order: {:.100}", record.get()))?;
-            self.check_record(position, height, fields.as_bytes());
+            let ((word_index, mask), record_hash) =
+                (Bucket::locate_bit(position), hash_record(fields.as_bytes()));
+            if self.bitmap[word_index] & mask != 0 {
+                sum = sum.wrapping_add(hash_placement(position, height, record_hash));
+            } else if self.tag.is_none_or(|tag| memmem::find(fields.as_bytes(), tag.as_bytes()).is_some()) {
+                self.ledger.unmatched.lock().push(ReadRecord { position, height, record_hash });
+            }
         }
+        self.ledger
+            .buckets
+            .lock()
+            .entry(index)
+            .and_modify(|bucket| bucket.sum = bucket.sum.wrapping_sub(sum));
         Ok(())
-    }
-
-    fn check_record(&mut self, position: u64, height: u64, fields: &[u8]) {
-        let (word_index, mask) = Bucket::locate_bit(position);
-        let record_hash = hash_record(fields);
-        if self.bucket.bitmap[word_index] & mask != 0 {
-            self.bucket.sum = self.bucket.sum.wrapping_sub(hash_placement(position, height, record_hash));
-        } else if self.log.tag.as_ref().is_none_or(|tag| memmem::find(fields, tag.as_bytes()).is_some())
-            && !self.ledger.unconfirmed.lock().remove(&record_hash)
-        {
-            self.ledger.report_violation(format!(
-                "the record at position {position} is a duplicate, was refused, or was never sent"
-            ));
-        }
-    }
-
-    pub fn finish_check(self) {
-        if self.bucket.sum != 0 {
-            let (first, last) =
-                (self.index * BUCKET_RECORD_COUNT, (self.index + 1) * BUCKET_RECORD_COUNT - 1);
-            self.ledger
-                .report_violation(format!("the log differs from a receipt in positions {first} to {last}"));
-        }
     }
 }
 
@@ -178,18 +192,25 @@ mod tests {
 
     /// Records `a` and `b` have a receipt for positions 0 and 1 at height 5; `c` has none.
     fn count_violations(log: &[(u64, &str)], tag: Option<&str>) -> usize {
+        let [early, late] = [true, false].map(|is_receipt_first| count_in_order(log, tag, is_receipt_first));
+        assert_eq!(early, late, "the count depends on whether the receipt precedes the read");
+        early
+    }
+
+    fn count_in_order(log: &[(u64, &str)], tag: Option<&str>, is_receipt_first: bool) -> usize {
         let hash_kind = |kind: &str| hash_record(format!(r#""kind":"{kind}"}}"#).as_bytes());
         let ledger = Ledger::default();
         let receipt = Receipt { first_position: Position(0), record_count: 2, height: Height(5) };
-        ledger.add_receipt(&receipt, &["run-a", "run-b"].map(hash_kind));
+        let add_receipt = || ledger.add_receipt(&receipt, &["run-a", "run-b"].map(hash_kind));
+        is_receipt_first.then(add_receipt);
         ledger.add_unconfirmed(&[hash_kind("run-c")]);
         let records = log.iter().enumerate().map(|(position, (height, kind))| {
             format!(r#"{{"position":{position},"height":{height},"kind":"{kind}"}}"#)
         });
-        let scope = LogScope { positions: 0..log.len() as u64, tag: tag.map(String::from) };
-        let mut check = ledger.start_check(0, &scope);
+        let mut check = ledger.start_check(0..log.len() as u64, tag);
         check.check_page(&wildgate_sdk::build_request_body(records)).unwrap();
-        check.finish_check();
+        (!is_receipt_first).then(add_receipt);
+        ledger.finish_checks();
         ledger.list_violations().len()
     }
 

@@ -111,7 +111,14 @@ impl ReaderStatistics {
             let (statistics, client) = (self.clone(), clients[rand::random_range(0..clients.len())].clone());
             let position = Position(rand::random_range(0..load.get_saved_end().max(1)));
             lookups.spawn(async move {
-                measure_read(&statistics.lookups, client.read_records(position, 1)).await.is_some()
+                let read_record = async {
+                    match client.read_records(position, 1).await {
+                        // The answer for a position that `retain` has removed.
+                        Err(error) if error.get_first_position().is_some() => Ok(Vec::new()),
+                        result => result,
+                    }
+                };
+                measure_read(&statistics.lookups, read_record).await.is_some()
             });
         }
     }

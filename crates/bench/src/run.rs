@@ -1,19 +1,19 @@
 //! The phases of a run: launch, load, checks, audit and stop.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use tokio::task::block_in_place;
 use wildgate_sdk::{LaunchOptions, Network, NetworkOptions};
-use wildgate_types::Committee;
+use wildgate_types::{Committee, Height};
 
-use crate::chain::{check_log, summarize_chain};
+use crate::chain::{LogReader, summarize_chain};
 use crate::checks::{list_failures, run_audit};
 use crate::connection::Target;
 use crate::deposed_leaders::{count_honest_timeouts, read_timed_out_views};
 use crate::draw_rounds::DrawRounds;
-use crate::ledger::LogScope;
 use crate::load::Load;
 use crate::measurement::{Measurement, create_internal_client, measure_load, print_progress};
 use crate::report::is_behind_schedule;
@@ -95,15 +95,35 @@ async fn measure_network(
         options.rate,
         options.duration,
     ));
-    let measurement = run_load(network, &committee, &load, launch_time.is_some()).await?;
+    let tag = launch_time.is_none().then(|| load.generator.get_tag());
+    let (log, is_load_done) =
+        (LogReader::new(client.clone(), load.clone(), status.record_count, tag), AtomicBool::new(false));
+    let first_height =
+        Height(status.committed_height.0.saturating_sub(committee.get_parameters().epoch_length.into()));
+    let (measurement, follow_result) = tokio::join!(
+        async {
+            let measurement = run_load(network, &committee, &load, launch_time.is_some()).await;
+            is_load_done.store(true, Ordering::Relaxed);
+            measurement
+        },
+        async {
+            if status.retry_window_s.is_some() {
+                log.follow_log(first_height, &is_load_done).await
+            } else {
+                Ok(())
+            }
+        },
+    );
+    let measurement = measurement?;
 
     print_progress("checking every receipt against the log");
-    let positions = status.record_count..client.get_status().await?.record_count;
-    let (read_count, read_time) = (positions.end.saturating_sub(positions.start), Instant::now());
-    let tag = launch_time.is_none().then(|| load.generator.get_tag().to_owned());
-    if let Err(error) = check_log(client, &load, LogScope { positions, tag }).await {
-        load.ledger.report_violation(format!("cannot read the log back: {error:#}"));
+    let read_time = Instant::now();
+    let read_result = follow_result.and(log.check_new_records().await);
+    match &read_result {
+        Ok(_) => load.ledger.finish_checks(),
+        Err(error) => load.ledger.report_violation(format!("cannot read the log back: {error:#}")),
     }
+    let read_count = read_result.unwrap_or(0);
     let read_records_per_s = read_count as f64 / read_time.elapsed().as_secs_f64();
 
     print_progress("auditing");
@@ -115,7 +135,7 @@ async fn measure_network(
     for failure in list_failures(&control.get_state().await?, earlier_state.as_ref()) {
         load.ledger.report_violation(failure);
     }
-    let report = build_report(network, &committee, &load, &measurement).await?;
+    let report = build_report(network, &log, &committee, &load, &measurement).await?;
     Ok(BenchReport { first_record_s, read_records_per_s, audit_s, ..report })
 }
 
@@ -157,17 +177,17 @@ async fn run_load(
 /// The report, without the durations of the phases around the load.
 async fn build_report(
     network: &Network,
+    log: &LogReader,
     committee: &Committee,
     load: &Load,
     measurement: &Measurement,
 ) -> Result<BenchReport> {
-    let client = &create_internal_client(network);
     let hostile_validators = measurement.list_hostile_validators();
-    let chain = summarize_chain(client, committee, measurement.heights, &hostile_validators).await?;
+    let chain = summarize_chain(log, committee, measurement.heights, &hostile_validators).await?;
     let timed_out_views =
         read_timed_out_views(&measurement.end_state, measurement.load_unix_ms.clone()).await?;
     let honest_timeout_certificates = match &timed_out_views {
-        Some(views) => Some(count_honest_timeouts(client, committee, views, &measurement.timeline).await?),
+        Some(views) => Some(count_honest_timeouts(log, committee, views, &measurement.timeline).await?),
         None => None,
     };
     let (statistics, options) = (load.statistics.lock(), &load.options);

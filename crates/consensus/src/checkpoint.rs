@@ -31,8 +31,13 @@ impl Checkpoint {
 
     /// Logs store these bytes, so a change of them needs a new version of the log's format.
     pub fn encode_state(&self) -> Vec<u8> {
+        Self::encode_parts(&self.chain, &self.totals)
+    }
+
+    /// As [`Self::encode_state`], for a caller that holds the two fields apart.
+    pub fn encode_parts(chain: &ChainState, totals: &ChainTotals) -> Vec<u8> {
         let mut bytes = Vec::new();
-        (self.chain.encode_state(&mut bytes).and_then(|()| self.totals.serialize(&mut bytes)))
+        (chain.encode_state(&mut bytes).and_then(|()| totals.serialize(&mut bytes)))
             .expect("a Vec accepts every write");
         bytes
     }

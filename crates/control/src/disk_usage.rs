@@ -18,7 +18,7 @@ pub struct DiskUsage {
     pub free_bytes: u64,
     /// Over the last minute. In the first seconds it is that of an idle network.
     pub growth_bytes_per_s: u64,
-    /// The time until the disk is full at that rate; null if the directory does not grow.
+    /// The time until the disk is full at that rate; null if the directory does not grow, or if `retain` stops it before.
     pub full_in_s: Option<u64>,
 }
 

@@ -27,6 +27,7 @@ pub mod placement;
 pub mod plan;
 pub mod rendezvous;
 pub mod replication;
+pub mod retention;
 mod scenario;
 mod seeded;
 pub mod settings;

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
+use bytesize::ByteSize;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use wildgate_types::BeaconMode;
@@ -15,7 +16,9 @@ use crate::scenario::presets::Preset;
 use crate::scenario::{MAX_HOSTILE, Scenario};
 
 /// The scenario keys that a copy of a network can change.
-const COPY_KEYS: [&str; 8] = [
+const COPY_KEYS: [&str; 10] = [
+    "retain",
+    "retry_window",
     "seed",
     "hostile",
     "faults",
@@ -47,6 +50,9 @@ pub struct NetworkOptions {
     /// Lets a test choose the outcome of a draw with `wildgate force-draw`
     #[arg(long)]
     pub allow_forced_draws: bool,
+    /// Keeps the data directory within this size, such as 10GB, by removing the oldest history [default: nothing is removed]
+    #[arg(long, value_name = "SIZE")]
+    pub retain: Option<ByteSize>,
     /// The first gateway's port [default: any free port]
     #[arg(long, value_name = "N")]
     pub port: Option<u16>,
@@ -187,6 +193,7 @@ impl NetworkOptions {
             hostile: self.hostile.or(scenario.hostile),
             beacon_mode: self.beacon_mode.unwrap_or(scenario.beacon_mode),
             allow_forced_draws: self.allow_forced_draws || scenario.allow_forced_draws,
+            retain: self.retain.or(scenario.retain),
             ..scenario
         }
     }

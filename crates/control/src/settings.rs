@@ -21,6 +21,7 @@ use crate::lock::wait_for_killed_processes;
 use crate::machine_dir::select_host_dir;
 use crate::network_options::NetworkOptions;
 use crate::placement::{Placement, Ports};
+use crate::retention::SEGMENT_SHARE_DIVISOR;
 use crate::role::Role;
 use crate::scenario::Scenario;
 use crate::snapshot::check_replaceable;
@@ -137,9 +138,10 @@ impl Settings {
 
     pub fn compute_tuning(&self) -> Tuning {
         let validator_count = self.scenario.get_node_count(Role::Validator).into();
-        self.scenario
-            .tuning
-            .apply_to(self.tuning.unwrap_or_else(|| Tuning::new(validator_count, count_cores())))
+        let defaults = self.tuning.unwrap_or_else(|| Tuning::new(validator_count, count_cores()));
+        let max_segment_bytes = self.scenario.get_retain_share(SEGMENT_SHARE_DIVISOR).unwrap_or(u64::MAX);
+        let segment_bytes = defaults.segment_bytes.min(max_segment_bytes);
+        self.scenario.tuning.apply_to(Tuning { segment_bytes, ..defaults })
     }
 
     pub(crate) fn get_write_token(&self) -> Option<String> {
@@ -266,7 +268,7 @@ impl Settings {
             identities.try_for_each(|identity| remove_directory(&data_dir.get_node_dir(identity)))?;
             remove_empty_directory(&data_dir.get_role_dir(role))?;
         }
-        Ok(())
+        remove_directory(&data_dir.get_retention_dir())
     }
 
     /// Creates a network on this machine, in place of one that is not resumable.

@@ -93,6 +93,10 @@ pub fn create_spread_settings(
     cores_per_machine: Option<u16>,
 ) -> Result<Settings> {
     ensure!(port != Some(0), "--port is 0; the machines of one network need fixed ports");
+    ensure!(
+        scenario.retain.is_none(),
+        "`retain` needs a network on one machine, which audits every log before it removes history; omit it"
+    );
     let mut settings = Settings::new(scenario, placement, port);
     settings.apply_token_variables()?;
     settings.tuning = Some(compute_tuning(&settings, cores_per_machine));
@@ -118,6 +122,10 @@ impl SpreadNetwork {
         manifest: &SnapshotManifest,
         write_logs: impl FnOnce(&dyn Fn(Peer) -> PathBuf) -> Result<()>,
     ) -> Result<Self> {
+        ensure!(
+            manifest.audited_prefixes.is_empty(),
+            "the snapshot lacks the history that `retain` has removed; restore it on one machine"
+        );
         settings.has_duplicate_share = manifest.has_duplicate_share;
         settings.renew_copy_id();
         let (root, Placement { hosts, .. }) = (DataDir::new(path)?, &settings.placement);

@@ -37,6 +37,9 @@ pub struct NetworkState {
     pub lost_validators: BTreeSet<u16>,
     /// The block up to which a running gateway has verified the most records.
     pub confirmed_block: Option<ConfirmedBlock>,
+    /// Only with `retain`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retention: Option<crate::retention::RetentionState>,
     /// `None` until the data directory has been measured, and on a file system that states no size.
     pub disk: Option<DiskUsage>,
 }

@@ -57,6 +57,12 @@ impl LogInspector {
         Self { settings, start_height, ..Self::default() }
     }
 
+    /// Continues `list`, which is from earlier draws.
+    #[must_use]
+    pub fn with_findings(self, list: FindingList) -> Self {
+        Self { list, ..self }
+    }
+
     pub fn inspect_draw(&mut self, draw: &LoggedDraw) {
         if draw.height <= self.start_height {
             return;

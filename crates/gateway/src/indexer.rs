@@ -1,4 +1,4 @@
-//! Keeps the `KeyIndex` complete while this gateway holds the write lease: from the log up to its lease fence, and
+//! Keeps the `KeyFiles` complete while this gateway holds the write lease: from the log up to its lease fence, and
 //! then from receipts. A standby follows the log, so that little is left to index when it takes the lease.
 
 use std::path::PathBuf;
@@ -16,7 +16,8 @@ use wildgate_storage::{LogReader, StorageError};
 use wildgate_types::Height;
 
 use crate::identity::{IndexUpdate, SavedRequest};
-use crate::key_index::{Checkpoint, IndexError, KeyIndex};
+use crate::key_files::KeyFiles;
+use crate::key_index::{Checkpoint, IndexError};
 use crate::lease::WriteRouter;
 use crate::maintenance::FULL_COPY_COUNT;
 use crate::state::Gateway;
@@ -33,7 +34,7 @@ const HEIGHTS_PER_UPDATE: u64 = 16;
 
 pub(crate) struct Indexer {
     gateway: Arc<Gateway>,
-    path: PathBuf,
+    directory: PathBuf,
     /// Saved writes that the `WriteTable` still holds. They outlive a failed update.
     update: IndexUpdate,
     /// The tenure of `update`, and of the writes in the `WriteTable`.
@@ -43,10 +44,10 @@ pub(crate) struct Indexer {
 }
 
 impl Indexer {
-    pub fn new(gateway: Arc<Gateway>, path: PathBuf) -> Self {
+    pub fn new(gateway: Arc<Gateway>, directory: PathBuf) -> Self {
         Self {
             gateway,
-            path,
+            directory,
             update: IndexUpdate::default(),
             lease_generation: None,
             last_fsync: (Height(0), Instant::now()),
@@ -58,7 +59,9 @@ impl Indexer {
         loop {
             let Err(error) = self.serve_index().await;
             if matches!(error.downcast_ref(), Some(IndexError::FormatVersion(_))) {
-                return Err(error.context(format!("cannot open {}", self.path.display())));
+                return Err(
+                    error.context(format!("cannot open idempotency.index in {}", self.directory.display()))
+                );
             }
             tracing::warn!("writes are refused: {error:#}");
             self.set_pending(format!("{error:#}"));
@@ -72,12 +75,26 @@ impl Indexer {
         self.gateway.writes.table.remove_index();
     }
 
+    async fn open_index(&self) -> anyhow::Result<KeyFiles> {
+        let (directory, retained) =
+            (self.directory.clone(), self.gateway.chain_index.read_retained().clone());
+        let (record_height, shard_height) =
+            (retained.first_record_height, retained.retention.first_shard_height);
+        Ok(spawn_blocking(move || KeyFiles::open(&directory, record_height, shard_height)).await??)
+    }
+
+    /// Removes the keys whose payloads are gone.
+    async fn expire_keys(&self, index: &KeyFiles) -> anyhow::Result<()> {
+        let (index, retained) = (index.clone(), self.gateway.chain_index.read_retained().clone());
+        if let Some(max_file_bytes) = retained.retention.key_file_bytes {
+            spawn_blocking(move || index.rotate_files(max_file_bytes, retained.first_record_height))
+                .await??;
+        }
+        Ok(())
+    }
+
     async fn serve_index(&mut self) -> anyhow::Result<std::convert::Infallible> {
-        let open_index = || {
-            let path = self.path.clone();
-            async { Ok(spawn_blocking(move || KeyIndex::open(&path)).await??) }
-        };
-        let index = self.retry_disk_operation(None, open_index).await?;
+        let index = self.retry_disk_operation(None, || self.open_index()).await?;
         self.wait_for_fence().await?;
         self.wait_for_blocks().await;
         let index = self.discard_foreign_index(index).await?;
@@ -100,7 +117,7 @@ impl Indexer {
     }
 
     /// Returns once this gateway holds the lease. It requests that only with a current index, so that it can serve it at once.
-    async fn follow_log(&mut self, index: &KeyIndex) -> anyhow::Result<()> {
+    async fn follow_log(&mut self, index: &KeyFiles) -> anyhow::Result<()> {
         self.set_tenure(None);
         let gateway = self.gateway.clone();
         let router = gateway.writes.router.as_ref();
@@ -140,7 +157,7 @@ impl Indexer {
     /// Returns once another gateway has taken the lease. `height` must not be below the lease fence of `generation`.
     async fn serve_tenure(
         &mut self,
-        index: &KeyIndex,
+        index: &KeyFiles,
         generation: u64,
         mut height: Height,
     ) -> anyhow::Result<()> {
@@ -186,8 +203,9 @@ impl Indexer {
         }
     }
 
-    /// Has an effect once per `FSYNC_INTERVAL`.
-    async fn fsync_index(&mut self, index: &KeyIndex) -> anyhow::Result<()> {
+    /// Expires keys, and fsyncs once per `FSYNC_INTERVAL`.
+    async fn fsync_index(&mut self, index: &KeyFiles) -> anyhow::Result<()> {
+        self.expire_keys(index).await?;
         let (height, (fsynced_height, fsync_time)) = (index.get_height(), self.last_fsync);
         if height != fsynced_height && fsync_time.elapsed() >= FSYNC_INTERVAL {
             let index = index.clone();
@@ -208,8 +226,10 @@ impl Indexer {
 
     /// After a join, the blocks below the checkpoint arrive in the background.
     async fn wait_for_blocks(&self) {
-        let lacks_blocks =
-            |reader: &LogReader| reader.get_first_height() > reader.get_floors().block_height.max(Height(1));
+        let lacks_blocks = |reader: &LogReader| {
+            reader.get_first_height()
+                > self.gateway.chain_index.read_retained().first_record_height.max(Height(1))
+        };
         while let Some(reader) = self.gateway.log.get_reader().filter(lacks_blocks) {
             self.set_pending(format!("fetching the blocks below height {}", reader.get_first_height()));
             tokio::time::sleep(UPDATE_INTERVAL).await;
@@ -219,7 +239,7 @@ impl Indexer {
     /// Repeats `operation` while the disk fails it, and answers reads and retries meanwhile.
     async fn retry_disk_operation<T, F: Future<Output = anyhow::Result<T>>>(
         &self,
-        index: Option<&KeyIndex>,
+        index: Option<&KeyFiles>,
         operation: impl Fn() -> F,
     ) -> anyhow::Result<T> {
         // Not polled during `operation`, so it must hold no lock across an await. Its blocking tasks continue.
@@ -242,8 +262,9 @@ impl Indexer {
 
     /// Returns the requests that `index` lacks. The retry of a request beyond
     /// `MAX_UNINDEXED_WRITE_COUNT` is refused like a new write.
-    async fn read_unstored_requests(&self, index: Option<&KeyIndex>) -> anyhow::Result<SavedRequests> {
-        let first_height = index.map_or(Height(0), KeyIndex::get_height).get_next();
+    async fn read_unstored_requests(&self, index: Option<&KeyFiles>) -> anyhow::Result<SavedRequests> {
+        let first_height = index.map_or(Height(0), KeyFiles::get_height).get_next();
+        let first_height = first_height.max(self.gateway.chain_index.read_retained().first_record_height);
         let last_height = self.wait_for_fence().await?;
         let (mut updates, mut requests) =
             (self.stream_updates(first_height, last_height), SavedRequests::new());
@@ -277,20 +298,25 @@ impl Indexer {
     }
 
     /// A file from another network or copy of this network would give receipts for unsaved records.
-    async fn discard_foreign_index(&self, index: KeyIndex) -> anyhow::Result<KeyIndex> {
+    async fn discard_foreign_index(&self, index: KeyFiles) -> anyhow::Result<KeyFiles> {
+        let first_height = self.gateway.chain_index.read_retained().first_record_height;
         let is_own = |stored: Checkpoint| {
             build_checkpoint(&self.gateway, stored.height, stored.anchor_height)
                 .is_ok_and(|own| own == stored)
         };
-        if index.get_checkpoint().is_none_or(is_own) {
+        let mut checkpoints = index.list_checkpoints();
+        checkpoints.retain(|checkpoint| checkpoint.anchor_height >= first_height);
+        if checkpoints.into_iter().all(is_own) {
             return Ok(index);
         }
-        tracing::warn!("{} does not match the committed chain; it is rebuilt", self.path.display());
-        Ok(spawn_blocking(move || index.clear_entries()).await??)
+        tracing::warn!("idempotency.index does not match the committed chain; it is rebuilt");
+        spawn_blocking(move || index.remove_files()).await??;
+        self.open_index().await
     }
 
     /// Completes `index` up to `last_height`, and fetches the payloads that it needs.
-    async fn index_log(&self, index: &KeyIndex, last_height: Height) -> anyhow::Result<()> {
+    async fn index_log(&self, index: &KeyFiles, last_height: Height) -> anyhow::Result<()> {
+        check_continuable(&self.gateway, index)?;
         let (gateway, first_height) = (&self.gateway, index.get_height().get_next());
         let log = gateway.log.clone();
         spawn_blocking(move || log.write_records(&[])).await??;
@@ -298,7 +324,8 @@ impl Indexer {
         self.index_heights(index, last_height).await
     }
 
-    async fn index_heights(&self, index: &KeyIndex, last_height: Height) -> anyhow::Result<()> {
+    async fn index_heights(&self, index: &KeyFiles, last_height: Height) -> anyhow::Result<()> {
+        check_continuable(&self.gateway, index)?;
         let (gateway, first_height) = (&self.gateway, index.get_height().get_next());
         let mut updates = self.stream_updates(first_height, last_height);
         while let Some(result) = updates.next().await {
@@ -313,7 +340,7 @@ impl Indexer {
     /// Moves the saved writes from memory to `index`. Returns the height up to which it is then complete.
     async fn index_receipts(
         &mut self,
-        index: &KeyIndex,
+        index: &KeyFiles,
         generation: u64,
         indexed_height: Height,
     ) -> anyhow::Result<Height> {
@@ -350,6 +377,17 @@ impl Indexer {
         }
         Ok(height)
     }
+}
+
+/// After this error the index is opened again, and then starts at the validators' first shards.
+fn check_continuable(gateway: &Gateway, index: &KeyFiles) -> anyhow::Result<()> {
+    let (height, first_height) =
+        (index.get_height(), gateway.chain_index.read_retained().first_record_height);
+    anyhow::ensure!(
+        height.get_next() >= first_height,
+        "the index ends at height {height}, below the retained height {first_height}"
+    );
+    Ok(())
 }
 
 /// The height up to which the log has stored every payload above `indexed_height`.

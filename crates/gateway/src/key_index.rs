@@ -32,7 +32,7 @@ use crate::key_summary::{SegmentEnd, StoredSummary, build_group_path, remove_sum
 /// undecodable. Version 3 had no checksum across entries, and version 4 had no salt and only one gateway's keys. Such a
 /// file is rebuilt from the log.
 const INDEX_FORMAT_VERSION: u32 = 5;
-const ENTRY_BYTES: usize = 64;
+pub(crate) const ENTRY_BYTES: usize = 64;
 const BODY_BYTES: usize = ENTRY_BYTES - size_of::<u32>();
 const READ_BUFFER_BYTES: usize = 1 << 16;
 
@@ -307,11 +307,6 @@ impl KeyIndex {
         Self::resume_file(file, path.to_owned(), summary)
     }
 
-    /// An empty index in the same file. Blocks on the disk.
-    pub fn clear_entries(self) -> Result<Self, IndexError> {
-        Self::resume_file(self.0.file.try_clone()?, self.0.path.clone(), IndexSummary::default())
-    }
-
     fn resume_file(file: File, path: PathBuf, summary: IndexSummary) -> Result<Self, IndexError> {
         let byte_count = summary.entry_count * ENTRY_BYTES as u64;
         if byte_count < file.metadata()?.len() {
@@ -344,6 +339,10 @@ impl KeyIndex {
 
     pub fn get_checkpoint(&self) -> Option<Checkpoint> {
         self.0.summary.read().checkpoint
+    }
+
+    pub fn count_bytes(&self) -> u64 {
+        self.0.summary.read().entry_count * ENTRY_BYTES as u64
     }
 
     pub fn list_draw_rounds(&self) -> BTreeSet<Round> {

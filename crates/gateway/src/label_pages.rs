@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use fastbloom::BloomFilter;
 use parking_lot::{Mutex, RwLock};
+use rustix::fs::{FallocateFlags, fallocate};
 use wildgate_types::{Position, encode_value};
 
 /// With these, a reader decompresses about 1 in 1,700 of the batches that have no match.
@@ -54,7 +55,9 @@ struct Page {
 
 #[derive(Default)]
 struct Filters {
-    /// Consecutive, from position 0.
+    /// No filter is used below it, so that a reader meets the removal and skips nothing.
+    first_position: Position,
+    /// Consecutive. Only the last may end at `first_position` or below.
     pages: Vec<Page>,
     /// The batches after the last page.
     recent: VecDeque<BatchLabels>,
@@ -83,6 +86,9 @@ impl LabelPages {
         };
         let is_earlier = |batch: &BatchLabels| batch.end_position <= position;
         let filters = self.filters.read();
+        if position < filters.first_position {
+            return position;
+        }
         let page_index = filters.pages.partition_point(|page| page.end_position <= position);
         let Some(&page) = filters.pages.get(page_index) else {
             return skip_batches(&mut filters.recent.range(filters.recent.partition_point(is_earlier)..));
@@ -122,11 +128,29 @@ impl LabelPages {
         Some(batches.into_iter().map(restore_batch).collect())
     }
 
+    /// Frees the pages below `first_position`, at which the next batch starts unless it has been added. Only the task that
+    /// adds batches may call this.
+    pub fn remove_filters(&self, first_position: Position) {
+        if first_position <= self.filters.read().first_position {
+            return;
+        }
+        let mut filters = self.filters.write();
+        let page_count = filters.pages.partition_point(|page| page.end_position <= first_position);
+        let page_count = page_count.min(filters.pages.len().saturating_sub(1));
+        filters.first_position = first_position;
+        filters.pages.drain(..page_count);
+        let unused_bytes = filters.pages.first().map_or(0, |page| page.offset);
+        drop(filters);
+        // A file system without holes keeps the pages until the gateway exits.
+        _ = fallocate(&self.file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, unused_bytes);
+    }
+
     /// Adds the next batch. Only one task may call this.
     pub fn append_filter(&self, record_count: u32, filter: BloomFilter) {
         let mut filters = self.filters.write();
         // The newest batch is never moved to a page.
-        let first_position = filters.recent.back().map_or(0, |last| last.end_position.0);
+        let first_position =
+            filters.recent.back().map_or(0, |last| last.end_position.0).max(filters.first_position.0);
         let batch = BatchLabels { end_position: Position(first_position + u64::from(record_count)), filter };
         filters.recent_bytes += batch.count_bytes();
         filters.recent.push_back(batch);

@@ -13,6 +13,7 @@ mod http_threads;
 mod identity;
 mod indexer;
 mod key_buckets;
+mod key_files;
 mod key_index;
 mod key_summary;
 mod label_index;
@@ -26,6 +27,7 @@ mod payloads;
 mod read_runtime;
 mod repair_pacer;
 mod request_faults;
+mod retention;
 mod shard_server;
 mod skipped_rounds;
 mod state;
@@ -83,7 +85,6 @@ use crate::trusted::{TrustedValidator, intercept_read};
 use crate::write_trace::WriteTracer;
 
 const RECORDS_PATH: &str = "/v1/records";
-const INDEX_FILE_NAME: &str = "idempotency.index";
 /// The threads that verify fetched payloads or index the log.
 const MAX_DECODING_THREAD_COUNT: usize = 8;
 
@@ -97,7 +98,7 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
     let NodeContext { config, committee, http_listener, report, faults, recorder, trace_config, .. } =
         context;
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-    let (mut access, index_path) = (config.http_access.clone(), config.data_dir.join(INDEX_FILE_NAME));
+    let (mut access, index_dir) = (config.http_access.clone(), config.data_dir.clone());
     if config.trusted_validator.is_some() {
         access.max_connection_count /= trusted::DESCRIPTORS_PER_CLIENT;
     }
@@ -111,7 +112,7 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
     let (retention, log_maintenance) =
         (faults.borrow().retention, Maintenance::new(&config, committee.clone(), faults.clone()));
     let restored = history::restore_log(&config, &committee, retention).await?;
-    let request_faults = RequestFaults::new(&config, faults, recorder, ActivityLog::new())?;
+    let request_faults = RequestFaults::new(&config, faults.clone(), recorder, ActivityLog::new())?;
     let crash_height = trace_config.crash_height;
     let gateway = start_gateway(
         config,
@@ -123,6 +124,12 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
         WriteTracer::new(trace_config),
     )?;
     let gateway = Arc::new(gateway);
+    retention::update_retained(&gateway.chain_index, &gateway.log, &faults);
+    read_limits.tail_runtime.spawn(retention::follow_retention(
+        gateway.chain_index.clone(),
+        gateway.log.clone(),
+        faults,
+    ));
     let fetcher =
         HistoryFetcher::new(committee, gateway.producer.into(), gateway.client.get_transport().clone());
     let log_maintenance =
@@ -132,7 +139,9 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
     read_limits.backlog_runtime.spawn(maintenance::fetch_missing_payloads(gateway.clone(), false));
     read_limits.backlog_runtime.spawn(stored_draws::request_stored_rounds(gateway.clone()));
     read_limits.tail_runtime.spawn(stored_draws::supply_batch_rounds(gateway.clone()));
-    read_limits.backlog_runtime.spawn(gateway.labels.clone().follow_log(gateway.log.clone()));
+    read_limits
+        .backlog_runtime
+        .spawn(gateway.labels.clone().follow_log(gateway.log.clone(), gateway.chain_index.clone()));
     tokio::spawn(log_trace::send_heartbeats(
         gateway.clone(),
         crash_height,
@@ -155,14 +164,8 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
                 .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
                 .enable_all()
                 .build()?;
-            let result = runtime.block_on(run_tasks(
-                gateway,
-                router,
-                http_listener,
-                http_runtimes,
-                access,
-                index_path,
-            ));
+            let result =
+                runtime.block_on(run_tasks(gateway, router, http_listener, http_runtimes, access, index_dir));
             // Dropping a runtime would wait for its blocking tasks.
             runtime.shutdown_background();
             result
@@ -318,7 +321,7 @@ async fn run_tasks(
     listener: TcpListener,
     http_runtimes: Vec<Handle>,
     access: HttpAccess,
-    index_path: PathBuf,
+    index_dir: PathBuf,
 ) -> anyhow::Result<()> {
     let mut tasks = JoinSet::new();
 
@@ -337,7 +340,7 @@ async fn run_tasks(
             .await
             .context("cannot serve HTTP")
     });
-    let indexer = Indexer::new(gateway.clone(), index_path);
+    let indexer = Indexer::new(gateway.clone(), index_dir);
     tasks.spawn(lease::monitor_holders(gateway.writes.clone()));
     tasks.spawn(shard_server::serve_shards(gateway.clone()));
     tasks.spawn(maintenance::write_log(gateway.clone()));

@@ -78,10 +78,11 @@ pub(crate) async fn fetch_missing_payloads(gateway: Arc<Gateway>, is_tail: bool)
         // Until the gateway is ready, the indexer fetches what it needs first.
         let is_ready = *gateway.chain_index.read_readiness() == Readiness::Ready;
         let tail_start = gateway.chain_index.get_committed_height().0.saturating_sub(TAIL_HEIGHT_COUNT) + 1;
+        let shard_height = gateway.chain_index.read_retained().retention.first_shard_height;
         let fetch_payloads = async || match is_tail {
-            true => gateway.payloads.fetch_tail(Height(tail_start)).await,
+            true => gateway.payloads.fetch_tail(Height(tail_start).max(shard_height)).await,
             false => {
-                gateway.payloads.fetch_missing(Height(1), |block| block.get_height().0 < tail_start).await
+                gateway.payloads.fetch_missing(shard_height, |block| block.get_height().0 < tail_start).await
             }
         };
         if is_needed

@@ -26,7 +26,8 @@ pub(crate) async fn request_stored_rounds(gateway: Arc<Gateway>) {
     }
     loop {
         let rescan_count = gateway.client.get_status().round_rescan_count;
-        for height in (1..=gateway.chain_index.get_committed_height().0).rev().map(Height) {
+        let first_height = gateway.chain_index.read_retained().first_record_height.0.max(1);
+        for height in (first_height..=gateway.chain_index.get_committed_height().0).rev().map(Height) {
             let mut rounds = list_stored_rounds(&gateway.log, height).unwrap_or_default();
             rounds.dedup();
             rounds.retain(|round| !gateway.chain_index.read_ledger(|ledger| ledger.contains_round(*round)));

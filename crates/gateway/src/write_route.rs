@@ -101,6 +101,7 @@ async fn receive_write(gateway: &Gateway, parts: &Parts, body: Body) -> Result<R
     if parts.extensions.get::<WaitingRequest>().is_none() {
         gateway.writes.check_capacity(key, body.len())?;
     }
+    crate::retention::check_retry_age(&gateway.chain_index, &parts.headers)?;
     let (write, _reservation) = if body.len() <= MAX_INLINE_PARSE_BYTES {
         (gateway.writes.parse_write(key, allow_late, &body), reservation)
     } else {

@@ -1,6 +1,6 @@
 //! Admits each idempotency key once, and gives every retry the same receipt.
 //!
-//! A key is in memory from its admission until the `KeyIndex` has it, whether or not an HTTP client is
+//! A key is in memory from its admission until the `KeyFiles` has it, whether or not an HTTP client is
 //! still waiting. One lock covers the end of the lookup and the admission. It is never held during a file read.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -14,7 +14,8 @@ use wildgate_client::{SharedReceipt, WriteError};
 use wildgate_types::{Position, ProducerId, Round};
 
 use crate::identity::{IndexUpdate, RequestIdentity, SavedRequest, ShortHash, select_saved_request};
-use crate::key_index::{IndexError, KeyIndex};
+use crate::key_files::KeyFiles;
+use crate::key_index::IndexError;
 
 /// More than the client's queue holds at 400 bytes a record.
 pub(crate) const MAX_UNINDEXED_WRITE_COUNT: usize = 1 << 20;
@@ -86,7 +87,7 @@ pub(crate) struct WriteTable(Mutex<TableState>);
 
 #[derive(Default)]
 struct TableState {
-    index: Option<KeyIndex>,
+    index: Option<KeyFiles>,
     /// The tenure of the write lease for which the table is complete. Without one, no key is known to be new.
     lease_generation: Option<u64>,
     /// The requests that follow an incomplete `index` in the log.
@@ -114,12 +115,12 @@ enum Lookup<'a> {
 
 impl WriteTable {
     /// `index` must have every request up to the lease fence of `lease_generation`.
-    pub fn set_complete_index(&self, index: KeyIndex, lease_generation: u64) {
+    pub fn set_complete_index(&self, index: KeyFiles, lease_generation: u64) {
         self.0.lock().replace_index(Some(index), SavedRequests::new(), Some(lease_generation));
     }
 
     /// The table then answers retries only.
-    pub fn set_partial_index(&self, index: Option<KeyIndex>, unstored_requests: SavedRequests) {
+    pub fn set_partial_index(&self, index: Option<KeyFiles>, unstored_requests: SavedRequests) {
         self.0.lock().replace_index(index, unstored_requests, None);
     }
 
@@ -174,7 +175,7 @@ impl WriteTable {
             if let Some((records_hash, receipt)) = state.by_key.get(&key_hash).cloned() {
                 return Ok(Lookup::Pending { records_hash, receipt });
             }
-            let needs_read = |index: &&KeyIndex| {
+            let needs_read = |index: &&KeyFiles| {
                 searched_version != Some(state.index_version) && index.may_contain_key(key_hash)
             };
             let Some(index) = state.index.as_ref().filter(needs_read).cloned() else {
@@ -236,7 +237,7 @@ impl WriteTable {
 impl TableState {
     fn replace_index(
         &mut self,
-        index: Option<KeyIndex>,
+        index: Option<KeyFiles>,
         unstored_requests: SavedRequests,
         lease_generation: Option<u64>,
     ) {
@@ -336,7 +337,7 @@ mod tests {
     fn knows_a_key_at_every_stage_from_admission_to_the_index() {
         let directory = tempfile::tempdir().unwrap();
         let (table, index) =
-            (WriteTable::default(), KeyIndex::open(&directory.path().join("index")).unwrap());
+            (WriteTable::default(), KeyFiles::open(directory.path(), Height(0), Height(0)).unwrap());
         table.set_complete_index(index.clone(), 1);
         assert_eq!(admit_write(&table, "a", "1", None), 429);
         let (reply, receiver) = SharedReceipt::create_channel();

@@ -112,6 +112,11 @@ impl DataDir {
         self.0.join("history.json")
     }
 
+    /// Has what is known of the history that `retain` has removed.
+    pub fn get_retention_dir(&self) -> PathBuf {
+        self.0.join("retention")
+    }
+
     pub fn get_lock_path(&self) -> PathBuf {
         self.0.join("supervisor.lock")
     }
@@ -192,6 +197,7 @@ impl DataDir {
             self.get_genesis_path(),
             self.get_settings_path(),
             self.get_history_path(),
+            self.get_retention_dir(),
             self.get_rendezvous_path(),
             self.get_restored_machine_dir(),
             self.get_previous_descriptor_path(),

@@ -162,6 +162,8 @@ pub struct NodeFaults {
     pub gateway_urls: Vec<String>,
     /// Nodes do not store it, so it must never decrease.
     pub retention: wildgate_types::Retention,
+    /// Only for a gateway. Ascending.
+    pub kept_draws: Vec<wildgate_types::KeptDraw>,
 }
 
 /// Applies to what the node sends. A two-way partition is set on both sides.

@@ -43,7 +43,7 @@ pub fn execute_as_root(command: &mut Command) {
     }
 }
 
-pub(crate) fn restore_network_owner() -> Result<()> {
+pub fn restore_network_owner() -> Result<()> {
     let Ok(uid) = std::env::var(OWNER_VARIABLE) else { return Ok(()) };
     seteuid(uid.parse::<u32>()?.into()).with_context(|| format!("cannot switch to user {uid}"))
 }

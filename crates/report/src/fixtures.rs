@@ -31,6 +31,7 @@ pub(crate) fn create_state(validator_count: u16) -> NetworkState {
         healed_hostility: Vec::new(),
         lost_validators: Default::default(),
         confirmed_block: None,
+        retention: None,
         disk: None,
         network_id: Default::default(),
         seed: 7,

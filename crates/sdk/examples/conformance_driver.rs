@@ -127,7 +127,7 @@ fn describe_error(error: Error) -> Value {
             json!({"type": "partial_write", "saved_count": saved_count})
         }
         (Error::Problem(problem), _) => {
-            json!({"type": "api", "status": problem.status, "code": problem.code})
+            json!({"type": "api", "status": problem.status, "code": problem.code, "first_position": problem.get_first_position()})
         }
         (Error::RetryTimeout { .. }, _) => json!({"type": "timeout"}),
         _ => json!({"type": "other"}),

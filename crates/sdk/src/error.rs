@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wildgate_api::{Problem, Receipt};
+use wildgate_api::{Problem, ProblemCode, Receipt};
 use wildgate_types::{Position, Round};
 
 use crate::{Client, Record, WriteIdentity};
@@ -35,8 +35,8 @@ pub enum Error {
     #[error("the idempotency key {0:?} has a control character, or a leading or trailing space")]
     IdempotencyKey(String),
     /// The request timed out, or a write ended earlier with an unknown outcome. If `write` is set, it may be saved, and
-    /// repeating the call with it saves it at most once.
-    #[error("{}{}", describe_attempts(url, *timeout, write.is_some(), source), describe_write(write.as_ref()))]
+    /// repeating the call with it saves it at most once; on a network with `retain`, only within `retry_window_s`.
+    #[error("{}{}", describe_attempts(url, *timeout, write.is_some(), source), describe_write(write.as_ref(), source))]
     RetryTimeout { url: String, timeout: Duration, write: Option<WriteIdentity>, source: Box<Error> },
     /// `submit_in_batches` saved its first `saved_count` records. See [`Error::get_unresolved_write`] for the others.
     /// The count is a lower bound: an earlier call with the same key and other records may have saved more.
@@ -74,9 +74,14 @@ fn describe_attempts(url: &str, timeout: Duration, has_write: bool, source: &Err
     format!("no answer from {url} within the retry timeout of {timeout:?}")
 }
 
-fn describe_write(write: Option<&WriteIdentity>) -> String {
+fn describe_write(write: Option<&WriteIdentity>, source: &Error) -> String {
     let Some(WriteIdentity { idempotency_key, round }) = write else { return String::new() };
     let round = round.map(|round| format!(" and round {round}")).unwrap_or_default();
+    if matches!(source, Error::Problem(problem) if problem.code == Some(ProblemCode::RetryWindowExpired)) {
+        return format!(
+            "; the retry window has expired, so a repeat with the idempotency key {idempotency_key:?} could save it twice"
+        );
+    }
     format!(
         "; the write may still be saved, so repeat it with the idempotency key {idempotency_key:?}{round}"
     )
@@ -146,7 +151,7 @@ impl Error {
     /// Whether the gateway refused the records themselves, so that it has saved no earlier attempt either.
     pub(crate) fn is_content_refused(&self) -> bool {
         let Self::Problem(problem) = self else { return false };
-        problem.code.is_some()
+        problem.code.is_some_and(|code| code != ProblemCode::RetryWindowExpired)
             || CONTENT_REFUSAL_PREFIXES.iter().any(|prefix| problem.detail.starts_with(prefix))
     }
 
@@ -178,6 +183,12 @@ impl Error {
     pub(crate) fn get_retry_after(&self) -> Duration {
         let Self::Problem(problem) = self else { return Duration::ZERO };
         Duration::from_secs(problem.get_retry_after_s().unwrap_or(0).into())
+    }
+
+    /// Where the log now starts, if `retain` has removed the position of a read.
+    pub fn get_first_position(&self) -> Option<Position> {
+        let Self::Problem(problem) = self else { return None };
+        problem.get_first_position()
     }
 
     /// The HTTP status, if the server refused the request.

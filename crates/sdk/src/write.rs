@@ -9,6 +9,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use reqwest::{Method, StatusCode, header};
+use tokio::time::Instant;
 use wildgate_api::{IDEMPOTENCY_KEY_HEADER, Problem, ProblemCode, Receipt};
 use wildgate_beacon::{DrawKind, DrawRequest};
 use wildgate_types::limits::{MAX_IDEMPOTENCY_KEY_BYTES, MAX_REQUEST_BYTES};
@@ -22,8 +23,9 @@ use crate::{Client, Error, Record, build_request_body};
 
 const MAX_BATCH_BYTES: usize = 4 << 20;
 
-/// The keys that have an attempt with an unknown result and no receipt yet, each with its draw's round.
-pub(crate) type UnresolvedRounds = Arc<Mutex<HashMap<String, Option<Round>>>>;
+/// The keys that have an attempt with an unknown result and no receipt yet, each with its draw's round and the start of
+/// the first such attempt.
+pub(crate) type UnresolvedRounds = Arc<Mutex<HashMap<String, (Option<Round>, Instant)>>>;
 
 /// What makes a repeated call the same write. [`Error::get_unresolved_write`] returns it after an unknown outcome.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -96,12 +98,14 @@ struct Write<'a> {
 struct AttemptGuard<'a> {
     write: &'a Write<'a>,
     unresolved_rounds: &'a UnresolvedRounds,
+    start_time: Instant,
 }
 
 impl Drop for AttemptGuard<'_> {
     fn drop(&mut self) {
         self.write.is_unresolved.store(true, Ordering::Relaxed);
-        self.unresolved_rounds.lock().insert(self.write.key.to_owned(), self.write.draw_round);
+        let mut rounds = self.unresolved_rounds.lock();
+        rounds.entry(self.write.key.to_owned()).or_insert((None, self.start_time)).0 = self.write.draw_round;
     }
 }
 
@@ -274,7 +278,7 @@ impl Client {
         mut on_round: impl FnMut(Round) -> F,
     ) -> Result<Position, Error> {
         let key = identity.idempotency_key.as_str();
-        let mut earlier_round = identity.round.or_else(|| *self.unresolved_rounds.lock().get(key)?);
+        let mut earlier_round = identity.round.or_else(|| self.unresolved_rounds.lock().get(key)?.0);
         let call @ Call { deadline, .. } = self.start_call(earlier_round.is_some());
         let mut records =
             [Record { draw: Some(DrawRequest { id: id.into(), round: Round(0), kind, count }), ..record }];
@@ -386,11 +390,15 @@ impl Client {
     async fn send_attempt(&self, server: &Server, write: &Write<'_>, call: Call) -> Result<Receipt, Error> {
         let key = write.key;
         let path = if self.is_resend(write) { "/v1/records?allow_late=true" } else { "/v1/records" };
-        let guard = AttemptGuard { write, unresolved_rounds: &self.unresolved_rounds };
+        let guard =
+            AttemptGuard { write, unresolved_rounds: &self.unresolved_rounds, start_time: Instant::now() };
         let mut request = self
             .endpoint
             .build_request(server, Method::POST, path)
             .header(IDEMPOTENCY_KEY_HEADER, key.as_bytes());
+        if let Some((_, first_time)) = self.unresolved_rounds.lock().get(key) {
+            request = request.header("wildgate-retry-age", first_time.elapsed().as_millis().to_string());
+        }
         if let Some(seen_height) = call.seen_height {
             let age_ms = call.deadline.get_elapsed().as_millis();
             request = request.header("wildgate-call", format!("age_ms={age_ms}, seen_height={seen_height}"));

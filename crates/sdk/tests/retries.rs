@@ -78,7 +78,14 @@ async fn a_resend_is_the_same_request_and_allows_late_only_after_an_unknown_resu
         let expected = requests[0]
             .replace("/v1/records", path)
             .replace(&format!("age_ms={first_age_ms}"), &format!("age_ms={second_age_ms}"));
-        assert_eq!(requests[1], expected, "after {response:?}");
+        let is_retry_age = |line: &&str| line.starts_with("wildgate-retry-age:");
+        let (age_lines, other_lines): (Vec<_>, Vec<_>) =
+            requests[1].split_inclusive('\n').partition(is_retry_age);
+        assert_eq!(
+            (age_lines.len(), other_lines.concat()),
+            (is_unknown.into(), expected),
+            "after {response:?}"
+        );
     }
 }
 

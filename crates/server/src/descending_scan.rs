@@ -55,7 +55,16 @@ impl DescendingScan {
         let editor = reader.source.get_editor();
         let (mut window_length, mut miss_count) = (1_u64, 0);
         'page: while self.end_position.0 > 0 {
-            let window = Position(self.end_position.0.saturating_sub(window_length))..self.end_position;
+            let first_position = reader.index.read_retained().first_position;
+            if self.end_position <= first_position {
+                if output.bytes.is_empty() {
+                    reader.check_retained(Position(self.end_position.0 - 1))?;
+                }
+                break;
+            }
+            let window_start =
+                Position(self.end_position.0.saturating_sub(window_length)).max(first_position);
+            let window = window_start..self.end_position;
             let candidates = self.list_candidates(&reader, window.clone()).await?;
             let loads =
                 stream::iter(candidates.into_iter().rev()).map(|position| reader.load_batch_at(position));

@@ -13,13 +13,14 @@ use wildgate_types::{
 
 use crate::signer_counts::SignerCounts;
 use crate::view_history::ViewHistory;
-use crate::{Readiness, Store};
+use crate::{Readiness, RetainedLog, Store};
 
 /// 16 bytes per span of heights, and the beacon ledger.
 pub struct ChainIndex {
     committee: Arc<Committee>,
     state: RwLock<IndexState>,
     readiness: RwLock<Readiness>,
+    retained: RwLock<RetainedLog>,
     readiness_replaced: Notify,
     committed_height: watch::Sender<Height>,
     pub(crate) signer_counts: SignerCounts,
@@ -58,6 +59,7 @@ impl ChainIndex {
             committee,
             state: RwLock::new(state),
             readiness: RwLock::new(Readiness::CatchingUp("starting".to_owned())),
+            retained: RwLock::default(),
             readiness_replaced: Notify::new(),
             committed_height,
             signer_counts: SignerCounts::default(),
@@ -115,6 +117,14 @@ impl ChainIndex {
     /// See [`Readiness::allow_reads`].
     pub fn allow_reads(&self) {
         self.readiness.write().allow_reads();
+    }
+
+    pub fn set_retained(&self, retained: RetainedLog) {
+        *self.retained.write() = retained;
+    }
+
+    pub fn read_retained(&self) -> RwLockReadGuard<'_, RetainedLog> {
+        self.retained.read()
     }
 
     pub fn read_readiness(&self) -> RwLockReadGuard<'_, Readiness> {

@@ -33,6 +33,8 @@ struct RootApi;
 #[utoipa::path(post, path = "/v1/records", tag = "records", request_body = WriteRequestSchema, params(
     ("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255,
      description = "The same key and records always give the same receipt, through any gateway."),
+    ("Wildgate-Retry-Age" = Option<u64>, Header, nullable = false,
+     description = "The milliseconds since the first attempt with an unknown result. Beyond `retry_window_s` the attempt gets 422."),
     ("allow_late" = Option<bool>, Query, nullable = false,
      description = "Saves a draw whose round is already due, as late. Set it only to retry a write whose result is unknown."),
 ), security((), ("write_token" = [])), responses(
@@ -43,7 +45,7 @@ struct RootApi;
      content_type = "application/problem+json", body = Problem),
     (status = 413, description = "A record is over 1 MiB, or the request is over 16 MiB",
      content_type = "application/problem+json", body = Problem),
-    (status = 422, description = "The key was used with other records, or a draw names a round that is due",
+    (status = 422, description = "The key was used with other records, a draw names a round that is due, or the retry window has expired",
      content_type = "application/problem+json", body = Problem),
     (status = 429, description = "The gateway is overloaded, or its queue is full", headers(("Retry-After" = u32, description = "Seconds")),
      content_type = "application/problem+json", body = Problem),

@@ -78,6 +78,10 @@ impl ReadState {
         self.index.read_readiness().check_readable()
     }
 
+    pub fn check_retained(&self, position: Position) -> Result<(), Problem> {
+        self.index.read_retained().check_position(position)
+    }
+
     pub fn find_region(&self, position: Position) -> LogRegion {
         let is_tail = self.get_end_position().0.saturating_sub(position.0) <= TAIL_RECORD_COUNT;
         if is_tail { LogRegion::Tail } else { LogRegion::Backlog }
@@ -188,6 +192,7 @@ impl ReadState {
     }
 
     pub fn read_block(&self, height: Height) -> Result<Block, Problem> {
+        self.index.read_retained().check_height(height)?;
         self.source.read_block(height).ok_or_else(|| create_unreadable(height))
     }
 
@@ -196,6 +201,12 @@ impl ReadState {
         let Some(Span { mut heights, mut positions }) = self.index.find_span(position) else {
             return Ok(None);
         };
+        {
+            let retained = self.index.read_retained();
+            retained.check_position(position)?;
+            heights.start = heights.start.max(retained.first_record_height.0);
+            positions.start = positions.start.max(retained.first_position.0);
+        }
         let mut step_count = 0;
         loop {
             step_count += 1;
@@ -235,6 +246,7 @@ impl ReadState {
         position: Position,
         kind: EntryKind,
     ) -> Result<Option<Arc<BatchSlot>>, Problem> {
+        self.check_retained(position)?;
         let has_kind = |header: &BatchHeader| kind == EntryKind::Record || header.draw_count > 0;
         if let Some(slot) = self.cache.find_slot(position).filter(|slot| has_kind(&slot.location.header)) {
             return Ok(Some(slot));

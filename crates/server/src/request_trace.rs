@@ -72,6 +72,7 @@ impl TracedRequest {
         self.edit_response(|response| {
             response.code = problem.code.map(|code| match code {
                 ProblemCode::RoundDue => "round_due".into(),
+                ProblemCode::RetryWindowExpired => "retry_window_expired".into(),
                 ProblemCode::IdempotencyKeyReused => "idempotency_key_reused".into(),
             });
             response.status = Some(problem.status);

@@ -48,6 +48,7 @@ impl ScanCursor {
     /// The page is empty only at the end of the log.
     pub async fn read_page(mut self) -> Result<Response, Problem> {
         self.reader.check_readable()?;
+        self.reader.check_retained(self.scan.position)?;
         let start = self.scan.position;
         let Chunk { bytes, next_position } = self.read_chunk().await?;
         let mut response = self.reader.build_json_response(bytes);

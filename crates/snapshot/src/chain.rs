@@ -11,7 +11,7 @@ pub struct FullBlock {
     pub payloads: Vec<Blob>,
 }
 
-/// The blocks from height 1 to that of `highest_certificate`.
+/// The blocks from the first retained height to that of `highest_certificate`.
 pub(crate) struct Chain<'a> {
     /// The restored validators lock on it, so its block stays in the chain.
     pub highest_certificate: QuorumCertificate,

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use wildgate_control::history::MachineHistory;
+use wildgate_control::retention::RetentionIndex;
 use wildgate_control::{ConfirmedBlock, NetworkDescriptor};
 use wildgate_node::data_dir::DataDir;
 use wildgate_payload::restore_payload;
@@ -96,8 +97,23 @@ impl StoredLogs {
         batches.map(|(header, shards)| Ok(restore_payload(&self.committee, header, &shards)?)).collect()
     }
 
-    /// Returns the chain, and why it may lack confirmed records. Fails if it is known to lack some.
-    pub fn select_chain(&self, data_dir: &DataDir) -> Result<(Chain<'_>, Option<String>)> {
+    /// The end of the shortest prefix after which the gateways' copies have the records whose shards are removed.
+    pub fn find_start_height(&self, index: &RetentionIndex) -> Height {
+        let has_copy = |height| {
+            let block = self.logs.iter().find_map(|log| log.reader.read_block(Height(height)));
+            block.is_some_and(|block| self.has_records(&block))
+        };
+        let ranges = index.prefix_heights.windows(2).rev();
+        let copied_ranges = ranges.take_while(|range| (range[0].0 + 1..=range[1].0).all(has_copy));
+        copied_ranges.last().map_or(index.get_audited_height(), |range| range[0])
+    }
+
+    /// Returns the chain above `start_height`, and why it may lack confirmed records. Fails if it is known to lack some.
+    pub fn select_chain(
+        &self,
+        data_dir: &DataDir,
+        start_height: Height,
+    ) -> Result<(Chain<'_>, Option<String>)> {
         let committee = &self.committee;
         let longest = self.find_longest().or(self.logs.first());
         let blocks = CertifiedBlocks::new(
@@ -107,8 +123,11 @@ impl StoredLogs {
         let certified_height = blocks.log.get_certified_height();
         let is_restorable =
             |height: &Height| blocks.read_block(*height).is_some_and(|block| self.has_records(&block));
-        let max_height =
-            (1..=certified_height.0).map(Height).take_while(is_restorable).last().unwrap_or_default();
+        let max_height = (start_height.0 + 1..=certified_height.0)
+            .map(Height)
+            .take_while(is_restorable)
+            .last()
+            .unwrap_or_default();
         let highest_certificate = (blocks.list_certificates(max_height))
             .find(|certificate| certificate.verify_quorum(committee).is_ok())
             .unwrap_or_else(|| QuorumCertificate::create_genesis(committee).into_inner());
@@ -119,10 +138,16 @@ impl StoredLogs {
             proof.is_some_and(|proof| proof.verify_commit(committee).is_ok())
         });
 
+        ensure!(
+            start_height == Height(0) || end_height > start_height.get_next(),
+            "the network cannot recover: too few logs have the records after height {start_height}, where its history starts"
+        );
+
         let history = MachineHistory::read_from(data_dir)?;
         let is_missing = |confirmed: &ConfirmedBlock| {
             let block = blocks.read_block(confirmed.height).filter(|_| confirmed.height <= end_height);
-            confirmed.height > Height(0) && block.is_none_or(|block| block.compute_hash() != confirmed.hash)
+            confirmed.height > start_height
+                && block.is_none_or(|block| block.compute_hash() != confirmed.hash)
         };
         // The files of a running network's copy can be later than its logs, and so prove no loss.
         let incompleteness_cause = if is_running_copy(data_dir, &history)? {

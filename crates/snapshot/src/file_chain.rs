@@ -9,7 +9,7 @@ use wildgate_types::{Committee, QuorumCertificate};
 
 use crate::chain::{Chain, FullBlock};
 
-/// `blocks` starts at height 1, and ends with the block of `commit_certificate`.
+/// `blocks` starts after the first prefix of `manifest`, and ends with the block of `commit_certificate`.
 pub fn write_snapshot(
     output: &mut dyn Write,
     manifest: &SnapshotManifest,

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
+use wildgate_control::snapshot::SnapshotManifest;
 use wildgate_payload::{encode_shards, verify_payload};
 use wildgate_storage::Log;
 use wildgate_types::{
@@ -48,11 +49,13 @@ impl EncodedBlock {
         Ok(Self { hash: block.compute_hash(), block, shard_sets, payloads })
     }
 
-    /// `None` if the block has no batches. A gateway stores only committed payloads.
-    fn build_data(&self, owner: Peer, committed_height: Height) -> Option<LogRecord> {
+    /// `None` if the block has no batches. A gateway stores only committed payloads, and a validator no shards
+    /// up to `audited_height`.
+    fn build_data(&self, owner: Peer, audited_height: Height, committed_height: Height) -> Option<LogRecord> {
         let height = self.block.get_height();
         let data = match owner {
             _ if self.payloads.is_empty() => return None,
+            Peer::Validator(_) if height <= audited_height => return None,
             Peer::Validator(index) => {
                 BlockData::Shards(self.shard_sets.iter().map(|set| set.build_shard(index)).collect())
             }
@@ -86,25 +89,38 @@ fn read_window(
 /// Durably creates the log of each of `nodes` in its directory. Returns the number of records.
 pub(crate) fn write_logs(
     committee: &Committee,
+    manifest: &SnapshotManifest,
     mut chain: Chain,
     nodes: &[(Peer, PathBuf)],
     voting_states: VotingStates,
 ) -> Result<u64> {
     let (network_id, committed_height) = (committee.get_network_id(), chain.get_committed_height());
-    let create_log = |(owner, directory): &(Peer, PathBuf)| Ok((*owner, Log::open(directory, network_id)?));
+    let (prefix, audited_height) =
+        (manifest.get_first_prefix(), manifest.list_prefix_heights().last().unwrap_or_default());
+    let mut parent = prefix.map_or((Height(0), network_id), |prefix| (prefix.height, prefix.hash));
+    let create_log = |(owner, directory): &(Peer, PathBuf)| {
+        if let Some(prefix) = prefix {
+            Log::open(directory, network_id)?.replace_chain(*owner, parent, &prefix.checkpoint, &[])?;
+        }
+        Ok((*owner, Log::open(directory, network_id)?))
+    };
     let mut logs: Vec<_> = nodes.par_iter().map(create_log).collect::<Result<_>>()?;
-    let (mut parent, mut record_count) = ((Height(0), network_id), 0);
+    let (start_height, mut record_count) = (parent.0, 0);
     while let window = read_window(committee, &mut chain, parent)?
         && let Some(last) = window.last()
     {
         (parent, record_count) = ((last.block.get_height(), last.hash), last.block.get_end_position().0);
         // Its signature may be forged, but the verified certificate replaces it at the end.
         let commit = window.iter().map(|encoded| &encoded.block.parent_certificate).rfind(|certificate| {
-            certificate.vote.get_committed_height().is_some_and(|height| height < committed_height)
+            certificate.vote.get_committed_height().is_some_and(|height| {
+                height < committed_height && (prefix.is_none() || height > start_height)
+            })
         });
         logs.par_iter_mut().try_for_each(|(owner, log)| {
             let blocks = window.iter().map(|encoded| LogRecord::Block(encoded.block.clone()));
-            let data = window.iter().filter_map(|encoded| encoded.build_data(*owner, committed_height));
+            let data = window
+                .iter()
+                .filter_map(|encoded| encoded.build_data(*owner, audited_height, committed_height));
             log.append(&Vec::from_iter(blocks.chain(data).chain(commit.cloned().map(LogRecord::Commit))))
         })?;
     }

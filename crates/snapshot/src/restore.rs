@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use wildgate_control::retention::RetentionIndex;
 use wildgate_control::settings::Settings;
 use wildgate_control::snapshot::{
     ChainLocation, RestoreSource, RestoreSummary, SnapshotFile, create_restored_network,
@@ -26,23 +27,31 @@ fn list_log_dirs(scenario: &Scenario, get_node_dir: &dyn Fn(Peer) -> PathBuf) ->
 
 /// Creates a network in `target` from the snapshot file or the directory `source`. Requires the lock of `target`.
 pub fn restore_network(source: &Path, target: &DataDir, scenario: &Scenario) -> Result<RestoreSummary> {
-    let RestoreSource { manifest, chain: location } = RestoreSource::open_source(source)?;
+    let RestoreSource { mut manifest, chain: location } = RestoreSource::open_source(source)?;
     let nodes = list_log_dirs(scenario, &|node| target.get_node_dir(node));
+    let describe_failure = || format!("cannot restore {}", source.display());
+    let mut stored_logs = None;
+    if let ChainLocation::Directory { data_dir, .. } = &location {
+        let open_logs = || StoredLogs::open_logs(data_dir, &manifest.scenario);
+        let logs = stored_logs.insert(run_in_thread_pool(open_logs).with_context(describe_failure)?);
+        manifest.read_prefixes(data_dir, logs.find_start_height(&RetentionIndex::read_from(data_dir)?))?;
+    }
     let restore_logs = || {
-        let (committee, stored_logs) = (Committee::new(manifest.genesis.clone())?, &mut None);
+        let committee = Committee::new(manifest.genesis.clone())?;
         let (chain, incompleteness_cause, _lock) = match location {
             ChainLocation::File(input) => (read_file_chain(&committee, input)?, None, None),
             ChainLocation::Directory { data_dir, lock } => {
-                let stored_logs = stored_logs.insert(StoredLogs::open_logs(&data_dir, &manifest.scenario)?);
-                let (chain, cause) = stored_logs.select_chain(&data_dir)?;
+                let stored_logs = stored_logs.as_ref().expect("the logs of a directory are open");
+                let start_height = manifest.list_prefix_heights().next().unwrap_or_default();
+                let (chain, cause) = stored_logs.select_chain(&data_dir, start_height)?;
                 (chain, cause, lock)
             }
         };
-        let record_count = write_logs(&committee, chain, &nodes, VotingStates::Included)?;
+        let record_count = write_logs(&committee, &manifest, chain, &nodes, VotingStates::Included)?;
         Ok(RestoreSummary { source: source.to_owned(), record_count, incompleteness_cause })
     };
     create_restored_network(target, &manifest, scenario, || {
-        run_in_thread_pool(restore_logs).with_context(|| format!("cannot restore {}", source.display()))
+        run_in_thread_pool(restore_logs).with_context(describe_failure)
     })
 }
 
@@ -58,7 +67,7 @@ pub fn restore_machines(
     SpreadNetwork::restore_network(path, settings, &manifest, |get_node_dir| {
         let nodes = list_log_dirs(&manifest.scenario, get_node_dir);
         read_file_chain(&committee, chain)
-            .and_then(|chain| write_logs(&committee, chain, &nodes, VotingStates::Omitted))
+            .and_then(|chain| write_logs(&committee, &manifest, chain, &nodes, VotingStates::Omitted))
             .with_context(|| format!("cannot restore {}", source.display()))?;
         Ok(())
     })

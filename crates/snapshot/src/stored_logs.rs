@@ -3,6 +3,7 @@
 use anyhow::{Result, bail, ensure};
 use rayon::prelude::*;
 use wildgate_control::history::MachineHistory;
+use wildgate_control::retention::RetentionIndex;
 use wildgate_control::{ConfirmedBlock, Scenario};
 use wildgate_node::data_dir::DataDir;
 use wildgate_node::receipt_file::read_receipt_blocks;
@@ -153,6 +154,9 @@ pub(crate) fn list_confirmed_blocks(
     if !MachineHistory::has_stale_files(data_dir)? {
         blocks.extend(read_receipt_blocks(data_dir, history.started_nodes.iter().copied())?);
     }
+    let audited_height = RetentionIndex::read_from(data_dir)?.get_audited_height();
+    // The logs may no longer have a block that an audited prefix covers.
+    blocks.retain(|block| block.height > audited_height);
     Ok(blocks)
 }
 

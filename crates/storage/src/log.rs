@@ -145,18 +145,29 @@ impl Log {
         commit: &CommittedSegment,
     ) -> Result<(), StorageError> {
         let parent = commit.blocks.first().ok_or(StorageError::UnlinkedSegment)?.parent_certificate.vote;
-        if parent.height < self.get_stored_height() {
-            return Err(StorageError::OldCheckpoint { height: parent.height });
-        }
-        let checkpoint_ids = vec![CheckpointId::new(parent.height, checkpoint)];
-        let base =
-            Base { owner, height: parent.height, hash: parent.block, segments: Vec::new(), checkpoint_ids };
-        let mut successor = self.directory.create_successor(&self.reader, base, checkpoint)?;
         let blocks = commit.blocks.iter().chain([&commit.proof.child]).cloned().map(LogRecord::Block);
         let records = blocks
             .chain([LogRecord::Commit(commit.proof.certificate.clone())])
             .chain(self.get_voting_state().map(LogRecord::VotingState));
-        successor.append(&Vec::from_iter(records))?;
+        let records = Vec::from_iter(records);
+        self.replace_chain(owner, (parent.height, parent.block), checkpoint, &records)
+    }
+
+    /// Like [`Self::install_checkpoint`], for the `checkpoint` at a height and a block hash, followed by `records`.
+    pub fn replace_chain(
+        self,
+        owner: Peer,
+        (height, hash): (Height, Digest),
+        checkpoint: &[u8],
+        records: &[LogRecord],
+    ) -> Result<(), StorageError> {
+        if height < self.get_stored_height() {
+            return Err(StorageError::OldCheckpoint { height });
+        }
+        let checkpoint_ids = vec![CheckpointId::new(height, checkpoint)];
+        let base = Base { owner, height, hash, segments: Vec::new(), checkpoint_ids };
+        let mut successor = self.directory.create_successor(&self.reader, base, checkpoint)?;
+        successor.append(records)?;
         successor.fsync_file()?;
         self.directory.rename_successor()?;
         self.directory.fsync_rename()

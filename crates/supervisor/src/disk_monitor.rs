@@ -57,8 +57,12 @@ impl Supervisor {
             if let Ok(Some((used_bytes, free_bytes, duration))) = tokio::task::spawn_blocking(measure).await {
                 let is_ready = self.state.lock().plan.ready_clock_ms.is_some();
                 let growth = is_ready.then(|| rate.record_size(Instant::now(), used_bytes)).flatten();
-                *self.disk_usage.lock() =
-                    Some(DiskUsage::new(used_bytes, free_bytes, growth.unwrap_or(idle_rate)));
+                let mut usage = DiskUsage::new(used_bytes, free_bytes, growth.unwrap_or(idle_rate));
+                let retained_sizes = used_bytes..=used_bytes + free_bytes;
+                usage.full_in_s.take_if(|_| {
+                    settings.scenario.retain.is_some_and(|size| retained_sizes.contains(&size.as_u64()))
+                });
+                *self.disk_usage.lock() = Some(usage);
                 interval = (duration * INTERVAL_PER_MEASUREMENT_TIME).clamp(MIN_INTERVAL, RATE_WINDOW / 2);
             }
             tokio::time::sleep(interval).await;

@@ -38,7 +38,7 @@ use crate::node::NodeEnvironment;
 use crate::resume::{check_directory, record_launch, select_instance_id};
 use crate::sockets::{Listeners, bind_listeners, create_control_request, create_node_requests};
 use crate::trace::{MachineTrace, TraceCollector};
-use crate::{LifecyclePhase, NetworkClock, State, Supervisor, control};
+use crate::{LifecyclePhase, NetworkClock, State, Supervisor, control, retention};
 
 const MAX_LISTED_PENDING_COUNT: usize = 5;
 
@@ -179,7 +179,9 @@ async fn prepare_supervisor(
     }
     record_launch(data_dir, &addresses.settings, &mut history)?;
     let address_book = addresses.create_descriptor(&plan.lasting).build_address_book();
+    retention::create_index(data_dir, &addresses.settings.scenario)?;
     let state = State {
+        retention: retention::RetentionFloors::read_from(data_dir, &addresses.settings.scenario)?,
         replica: Replica::open_replica(data_dir, &addresses.settings, &history)?,
         plan,
         clock: NetworkClock::new(0),
@@ -260,13 +262,11 @@ impl Supervisor {
     ) -> Result<()> {
         let report_launch = async {
             let descriptor = self.launch_nodes(election_delay).await?;
-            send_launch_result(Ok(LaunchResponse {
-                descriptor,
-                initial_state: self.get_network_state(),
-                restore_summary,
-            }));
+            let initial_state = self.get_network_state();
+            let launch_height = initial_state.committed_height;
+            send_launch_result(Ok(LaunchResponse { descriptor, initial_state, restore_summary }));
             self.wait_for_confirmations().await?;
-            std::future::pending().await
+            self.enforce_retention(launch_height).await
         };
         tokio::select! {
             biased;

@@ -26,6 +26,7 @@ mod openapi;
 mod reconcile;
 mod restored_machine;
 mod resume;
+mod retention;
 mod sockets;
 mod status;
 mod test_controls;
@@ -86,6 +87,7 @@ struct State {
     history: MachineHistory,
     nodes: BTreeMap<Peer, LocalNode>,
     replica: Replica,
+    retention: retention::RetentionFloors,
     links: MachineLinks,
     /// The latest faults, with this machine's wall-clock times.
     fault_log: VecDeque<FaultRecord>,

@@ -298,6 +298,10 @@ impl Supervisor {
             for fault in effects.faults.requests.iter_mut().filter(|_| role == Role::Gateway) {
                 fault.shared_counters = plan.get_shared_counters(fault.id).cloned();
             }
+            effects.faults.retention = state.retention.retention;
+            if role == Role::Gateway {
+                effects.faults.kept_draws.clone_from(&state.retention.kept_draws);
+            }
             let mut losses = Vec::new();
             if role == Role::Validator {
                 effects.faults.has_been_hostile = plan.lasting.past_behaviors.contains_key(&index);

@@ -134,6 +134,7 @@ impl Supervisor {
             healed_hostility: state.plan.healed_hostility.clone(),
             lost_validators: state.plan.lasting.list_lost(),
             confirmed_block: confirmations.max(),
+            retention: state.retention.describe_state(&self.get_settings().scenario),
             disk: *self.disk_usage.lock(),
         }
     }

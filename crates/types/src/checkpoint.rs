@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::decode_bounded_list;
-use crate::{Blob, Block, CommittedSegment, Digest, Height, hash_parts};
+use crate::{Blob, Block, CommittedSegment, Digest, Height, Position, hash_parts};
 
 pub const CHECKPOINT_PART_BYTES: usize = 1 << 20;
 /// A validator states the ids of this many of its latest checkpoints, so that those which have passed a segment's end
@@ -82,4 +82,19 @@ pub struct Retention {
     pub first_height: Height,
     /// Validators also remove their shards of the segments that end below this height.
     pub first_shard_height: Height,
+    /// That of the block at `first_shard_height`.
+    pub first_shard_position: Position,
+    /// A write stays above `first_shard_height` for at least this long. `None` if that is forever.
+    pub retry_window_s: Option<u32>,
+    /// The size at which a gateway starts the next file of idempotency keys, so that old ones can be removed.
+    pub key_file_bytes: Option<u64>,
+}
+
+/// A draw whose shards are removed, and which has not been ready for one retry window. The gateways answer for it from this copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptDraw {
+    pub position: Position,
+    pub height: Height,
+    /// The stored text.
+    pub record: String,
 }

@@ -221,6 +221,9 @@ async fn wait_for_damage(reader: LogReader) -> StorageDamage {
 
 async fn forward_faults(validator: Arc<Validator>, mut faults: watch::Receiver<NodeFaults>) {
     while faults.changed().await.is_ok() {
+        validator
+            .chain_index
+            .set_retained(wildgate_server::RetainedLog::from_shards(faults.borrow().retention));
         validator.send_request(DriverRequest::ApplyFaults);
     }
 }

@@ -62,7 +62,7 @@ static object DescribeError(Exception error) => error switch
 {
     UnknownOutcomeException unknown => new { Type = "unknown_outcome", error.Message, unknown.IdempotencyKey, unknown.Round },
     PartialWriteException partial => new { Type = "partial_write", error.Message, partial.SavedCount },
-    ApiException refusal => new { Type = "api", error.Message, refusal.Status, refusal.Code },
+    ApiException refusal => new { Type = "api", error.Message, refusal.Status, refusal.Code, refusal.FirstPosition },
     _ => new { Type = error is TimeoutException ? "timeout" : "other", error.Message },
 };
 

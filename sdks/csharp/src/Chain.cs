@@ -11,7 +11,8 @@ public sealed record HeightSummary(
     long Height, string Hash, View View, int Leader, string LeaderSource, int SignerCount, long FirstPosition, long RecordCount, BeaconState Beacon);
 
 public sealed record NetworkStatus(
-    string NetworkId, bool Ready, long CommittedHeight, long RecordCount, View View, int? Leader, long NextDrawRound, long BeaconPeriodS);
+    string NetworkId, bool Ready, long CommittedHeight, long RecordCount, View View, int? Leader, long NextDrawRound, long BeaconPeriodS,
+    long? FirstPosition = null, long? RetryWindowS = null);
 
 /// <summary>A committed beacon round in drand's format.</summary>
 public sealed record BeaconRound(long Round, string Randomness, string Signature);

@@ -114,12 +114,13 @@ internal sealed class Endpoint : IDisposable
             var retryAfter = response.Headers.RetryAfter;
             return new((int)response.StatusCode, problem.Detail, problem.Code, problem.Receipt)
             {
+                FirstPosition = problem.FirstPosition,
                 RetryAfter = retryAfter?.Delta ?? (retryAfter?.Date - DateTimeOffset.UtcNow) ?? TimeSpan.Zero,
             };
         }
     }
 
-    private sealed record Problem(string Detail, string? Code = null, Receipt? Receipt = null);
+    private sealed record Problem(string Detail, string? Code = null, Receipt? Receipt = null, long? FirstPosition = null);
 
     /// <summary>The handler serializes the content only once it has a connection.</summary>
     private sealed class TrackedContent(byte[] body) : HttpContent

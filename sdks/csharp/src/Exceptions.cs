@@ -17,6 +17,9 @@ public sealed class ApiException(int status, string detail, string? code = null,
     /// <summary>With <c>idempotency_key_reused</c>, the receipt of the key's first request, once it is saved.</summary>
     public Receipt? Receipt { get; } = receipt;
 
+    /// <summary>With 410, <c>retain</c> has removed the position, and the log starts at this one.</summary>
+    public long? FirstPosition { get; init; }
+
     internal TimeSpan RetryAfter { get; init; }
 
     internal bool IsRetryable => Status is 408 or 429 or 502 or 503 or 504;
@@ -24,12 +27,14 @@ public sealed class ApiException(int status, string detail, string? code = null,
 
 /// <summary>
 /// A write got no receipt, and may still be saved. Repeating the call with <see cref="IdempotencyKey"/>, and for a draw with
-/// <see cref="Round"/>, saves it at most once.
+/// <see cref="Round"/>, saves it at most once; on a network with <c>retain</c>, only within <see cref="NetworkStatus.RetryWindowS"/>.
 /// </summary>
 public sealed class UnknownOutcomeException(string idempotencyKey, Exception innerException, long? round = null)
     : WildgateException(
-        $"{innerException.Message}; the write may still be saved, so repeat the call with IdempotencyKey = \"{idempotencyKey}\""
-            + (round is null ? "" : $" and Round = {round}"),
+        innerException is ApiException { Code: "retry_window_expired" }
+            ? $"{innerException.Message}; a repeat with IdempotencyKey = \"{idempotencyKey}\" could save it twice"
+            : $"{innerException.Message}; the write may still be saved, so repeat the call with IdempotencyKey = \"{idempotencyKey}\""
+                + (round is null ? "" : $" and Round = {round}"),
         innerException)
 {
     public string IdempotencyKey { get; } = idempotencyKey;

@@ -96,6 +96,9 @@ public sealed record NetworkOptions
 
     public bool AllowForcedDraws { get; init; }
 
+    /// <summary>The limit of the data directory, such as "10GB". The oldest history is removed beyond it.</summary>
+    public string? Retain { get; init; }
+
     /// <summary>The default is a temporary directory, which is removed when the network ends.</summary>
     public string? DataDirectory { get; init; }
 
@@ -112,7 +115,7 @@ public sealed record NetworkOptions
     {
         (string Name, object? Value)[] options =
         [
-            ("data-dir", DataDirectory), ("scenario", Scenario), ("validators", Validators), ("hostile", Hostile), ("seed", Seed), ("from", From),
+            ("data-dir", DataDirectory), ("scenario", Scenario), ("validators", Validators), ("hostile", Hostile), ("seed", Seed), ("from", From), ("retain", Retain),
             ("beacon-mode", BeaconMode is { } mode ? System.Text.Json.JsonNamingPolicy.SnakeCaseLower.ConvertName(mode.ToString()) : null),
         ];
         string?[] flags = [DataDirectory is null ? "--temporary" : null, AllowForcedDraws ? "--allow-forced-draws" : null];

@@ -19,6 +19,9 @@ internal sealed partial class Writer(GatewayPool gateways, TimeSpan timeout)
     // The keys that have an attempt with an unknown result and no receipt yet, each with its draw's round.
     private readonly ConcurrentDictionary<string, long?> unresolvedRounds = new();
 
+    // When the first such attempt of each of those keys started.
+    private readonly ConcurrentDictionary<string, long> unresolvedTimestamps = new();
+
     // The start of the `detail` with which the gateway refuses one record of a request.
     [GeneratedRegex(@"\Arecords\[([0-9]{1,9})\]")]
     private static partial Regex RecordIndexPattern { get; }
@@ -147,7 +150,9 @@ internal sealed partial class Writer(GatewayPool gateways, TimeSpan timeout)
         async Task<Receipt> SendAttemptAsync(Endpoint endpoint, TimeSpan attemptTimeout)
         {
             isResend |= unresolvedRounds.ContainsKey(key);
-            Request request = new(HttpMethod.Post, isResend ? "/v1/records?allow_late=true" : "/v1/records", body, call.BuildHeaders());
+            var startTimestamp = Stopwatch.GetTimestamp();
+            var retryAge = unresolvedTimestamps.TryGetValue(key, out var firstTimestamp) ? $"{(long)Stopwatch.GetElapsedTime(firstTimestamp).TotalMilliseconds}" : null;
+            Request request = new(HttpMethod.Post, isResend ? "/v1/records?allow_late=true" : "/v1/records", body, call.BuildHeaders(retryAge));
             try
             {
                 var receipt = await endpoint.RequestJsonAsync<Receipt>(request, attemptTimeout, cancellationToken).ConfigureAwait(false);
@@ -156,12 +161,14 @@ internal sealed partial class Writer(GatewayPool gateways, TimeSpan timeout)
                     throw new WildgateException($"the response is {receipt}; expected a receipt with RecordCount = {records.Count}");
                 }
                 unresolvedRounds.TryRemove(key, out _);
+                unresolvedTimestamps.TryRemove(key, out _);
                 gateways.RecordHeight(endpoint, receipt.Height);
                 return receipt;
             }
             catch (Exception error) when (Retry.IsOutcomeUnknown(error))
             {
                 (unresolvedRounds[key], isResend) = (drawRound, true);
+                unresolvedTimestamps.TryAdd(key, startTimestamp);
                 throw;
             }
         }
@@ -248,10 +255,11 @@ internal sealed partial class Writer(GatewayPool gateways, TimeSpan timeout)
     /// <summary>What all attempts of one call share. <c>SeenHeight</c> is null if the call repeats an earlier one.</summary>
     private sealed record Call(IdempotencyKey Key, Deadline Deadline, long? SeenHeight, string? Operation)
     {
-        public (string, string?)[] BuildHeaders() =>
+        public (string, string?)[] BuildHeaders(string? retryAge) =>
         [
             ("Idempotency-Key", Key.Text),
             ("Wildgate-Operation", Operation),
+            ("Wildgate-Retry-Age", retryAge),
             ("Wildgate-Call", SeenHeight is null ? null : $"age_ms={(long)Deadline.Elapsed.TotalMilliseconds}, seen_height={SeenHeight}"),
         ];
     }

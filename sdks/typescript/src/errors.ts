@@ -8,6 +8,8 @@ export class WildgateError extends Error {
 /** The server refused the request. A refused write is not saved. */
 export class ApiError extends WildgateError {
   retryAfterMs = 0;
+  /** With 410, `retain` has removed the position, and the log starts at this one. */
+  firstPosition?: number;
 
   constructor(
     readonly status: number,
@@ -37,7 +39,8 @@ export class TimeoutError extends WildgateError {}
 
 /**
  * A write got no receipt, and may still be saved.
- * Repeating the call with `idempotencyKey`, and for `submitDraw` with `round`, saves it at most once.
+ * Repeating the call with `idempotencyKey`, and for `submitDraw` with `round`, saves it at most once; on a
+ * network with `retain`, only within `retry_window_s` of the first attempt.
  */
 export class UnknownOutcomeError extends TimeoutError {
   /** After `submitInBatches`, the receipts of the requests before the unresolved one. */
@@ -50,7 +53,11 @@ export class UnknownOutcomeError extends TimeoutError {
     readonly round?: number,
   ) {
     const options = JSON.stringify({ idempotencyKey, round });
-    super(`${cause.message}; the write may still be saved, so repeat the call with ${options}`, { cause });
+    const advice =
+      cause instanceof ApiError && cause.code === "retry_window_expired"
+        ? `a repeat with ${options} could save it twice`
+        : `the write may still be saved, so repeat the call with ${options}`;
+    super(`${cause.message}; ${advice}`, { cause });
   }
 }
 

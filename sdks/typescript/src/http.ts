@@ -45,7 +45,7 @@ async function readBody(response: IncomingMessage): Promise<string> {
 async function readProblem(response: IncomingMessage): Promise<ApiError> {
   const { statusCode = 0, statusMessage, headers } = response;
   const text = await readBody(response);
-  let problem: Partial<ApiError> | null;
+  let problem: (Partial<ApiError> & { first_position?: number }) | null;
   try {
     problem = parseJson(text) as Partial<ApiError> | null;
   } catch {
@@ -53,6 +53,7 @@ async function readProblem(response: IncomingMessage): Promise<ApiError> {
   }
   const detail = problem?.detail ?? [statusMessage, headers.location].join(" ").trim();
   const error = new ApiError(statusCode, detail, problem?.code, problem?.receipt);
+  error.firstPosition = problem?.first_position;
   const retryAfter = headers["retry-after"] ?? "";
   const delayMs = /^\d+$/.test(retryAfter) ? Number(retryAfter) * 1000 : Date.parse(retryAfter) - Date.now();
   error.retryAfterMs = delayMs || 0;

@@ -75,6 +75,10 @@ export interface Status {
   leader: number | null;
   next_draw_round: number;
   beacon_period_s: number;
+  /** Only with `retain`. */
+  first_position?: number;
+  /** Only with `retain`. */
+  retry_window_s?: number;
 }
 
 export interface BeaconRound {

@@ -23,6 +23,8 @@ export interface NetworkOptions {
   seed?: Integer;
   beaconMode?: "periodic" | "on_demand";
   allowForcedDraws?: boolean;
+  /** The limit of the data directory, such as "10GB". The oldest history is removed beyond it. */
+  retain?: string;
   /** A file from `saveSnapshot`, with whose records the network starts. */
   fromSnapshot?: string;
   /** The directory of a stopped network, of which a copy is started. */
@@ -39,6 +41,7 @@ const OPTION_FLAGS = {
   seed: "--seed",
   beaconMode: "--beacon-mode",
   allowForcedDraws: "--allow-forced-draws",
+  retain: "--retain",
   fromSnapshot: "--from",
   fromDir: "--from",
   dataDir: "--data-dir",

@@ -141,6 +141,8 @@ export class Writer {
   readonly #gateways: GatewayPool;
   /** The keys that have an attempt with an unknown result and no receipt yet, each with its draw's round. */
   readonly #unresolvedRounds = new Map<string, number | undefined>();
+  /** When the first such attempt of each of those keys started. */
+  readonly #unresolvedTimes = new Map<string, number>();
 
   constructor(gateways: GatewayPool) {
     this.#gateways = gateways;
@@ -177,7 +179,9 @@ export class Writer {
     let isUnresolved = false;
     const isResend = () => options.allowLate || (isUnresolved ||= this.#unresolvedRounds.has(key));
     const sendAttempt = async (endpoint: Endpoint, timeoutMs: number) => {
-      const headers = { "idempotency-key": key, ...call.buildHeaders() };
+      const headers: Record<string, string> = { "idempotency-key": key, ...call.buildHeaders() };
+      const [startTime, firstTime] = [performance.now(), this.#unresolvedTimes.get(key)];
+      if (firstTime !== undefined) headers["wildgate-retry-age"] = String(Math.floor(startTime - firstTime));
       try {
         const path = isResend() ? "/v1/records?allow_late=true" : "/v1/records";
         const receipt = checkReceipt(
@@ -185,6 +189,7 @@ export class Writer {
           records.length,
         );
         this.#unresolvedRounds.delete(key);
+        this.#unresolvedTimes.delete(key);
         this.#gateways.recordHeight(endpoint, receipt.height);
         return receipt;
       } catch (error) {
@@ -192,6 +197,7 @@ export class Writer {
         const isTruncated = error instanceof ApiError && error.status === 422 && !isContentRefused(error);
         if (isTruncated || isOutcomeUnknown(error)) {
           this.#unresolvedRounds.set(key, drawRound);
+          this.#unresolvedTimes.set(key, this.#unresolvedTimes.get(key) ?? startTime);
           isUnresolved = true;
         }
         throw error;

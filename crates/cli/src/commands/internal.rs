@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use tracing_subscriber::filter::LevelFilter;
+use wildgate_control::retention::PrefixRequest;
 use wildgate_types::Peer;
 
 #[derive(clap::Args)]
@@ -18,6 +19,15 @@ pub struct NodeArguments {
     label: Vec<String>,
     #[command(flatten)]
     log: LogArguments,
+}
+
+/// Audits the network of the working directory on spare CPU time, for its supervisor, and prints the audited height.
+pub fn run_prefix_audit(request: PrefixRequest) -> Result<ExitCode> {
+    wildgate_node::ownership::restore_network_owner()?;
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    wildgate_node::lower_thread_priority(wildgate_node::ThreadPriority::Background);
+    let height = wildgate_audit::audit_prefix(".".as_ref(), request)?;
+    crate::output::print_text(&height.to_string())
 }
 
 fn initialize_logging(arguments: &LogArguments) {

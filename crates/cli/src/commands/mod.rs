@@ -92,6 +92,8 @@ pub enum Command {
     Supervise(internal::LogArguments),
     #[command(name = wildgate_control::rendezvous::RENDEZVOUS_COMMAND, hide = true)]
     Rendezvous(internal::LogArguments),
+    #[command(name = wildgate_control::retention::AUDIT_PREFIX_COMMAND, hide = true)]
+    AuditPrefix(wildgate_control::retention::PrefixRequest),
     #[command(name = wildgate_node::NODE_COMMAND, hide = true)]
     Node(internal::NodeArguments),
     #[command(name = command_reaper::REAPER_COMMAND, hide = true)]
@@ -157,6 +159,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
             internal::close_inherited_descriptors()?;
             block_on(internal::run_rendezvous(arguments))
         }
+        Command::AuditPrefix(arguments) => internal::run_prefix_audit(arguments),
         Command::Node(arguments) => block_on(internal::run_node(arguments)),
         Command::Reap(arguments) => block_on(command_reaper::run_reaper(arguments)),
         Command::ProbeSignals { is_terminal_only } => command_reaper::run_probe(is_terminal_only),

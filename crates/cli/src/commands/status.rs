@@ -89,6 +89,7 @@ fn describe_state(state: &NetworkState, dashboard_url: &str) -> String {
         format!("Operators   {}", count_processes(&state.operators)),
     ];
     lines.extend(state.disk.map(|disk| format!("Disk        {disk}")));
+    lines.extend(state.retention.iter().map(|retention| format!("Retain      {retention}")));
     lines.extend(state.faults.iter().map(|record| format!("Fault {:<5} {record}", record.id)));
     lines.extend(list_pending(state));
     for node in state.list_nodes().filter(|node| node.process != ProcessState::Failed) {

@@ -15,7 +15,7 @@ const PAGE_RECORD_COUNT: usize = 10_000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The first position [default: the last 10 records, or 0 with --key or --kind]
+    /// The first position [default: the last 10 records, or the whole log with --key or --kind]
     #[arg(long, value_name = "P")]
     from: Option<u64>,
     /// Exit after this many records
@@ -40,9 +40,11 @@ pub struct Arguments {
 pub async fn run_tail(arguments: Arguments) -> Result<ExitCode> {
     let filter = RecordFilter { key: arguments.key.as_deref(), kind: arguments.kind.as_deref() };
     let client = arguments.gateway.connect_client().await?.select_records(filter);
-    let record_count = client.get_status().await?.record_count;
+    let status = client.get_status().await?;
+    let (record_count, first_position) = (status.record_count, status.first_position);
     let is_filtered = arguments.key.is_some() || arguments.kind.is_some();
     let default_from = if is_filtered { 0 } else { record_count.saturating_sub(DEFAULT_BACKLOG_COUNT) };
+    let default_from = default_from.max(first_position.unwrap_or_default().0);
     let (from, limit) = (arguments.from.unwrap_or(default_from), arguments.limit.unwrap_or(usize::MAX));
     let mut output = BufWriter::new(BlockingStream(io::stdout().lock()));
     if arguments.no_follow {

@@ -34,6 +34,7 @@ mod recovery;
 mod released_data;
 mod request_faults;
 mod response_faults;
+mod retention;
 mod run_report;
 mod run_signals;
 mod rust_sdk;

@@ -6,6 +6,8 @@ mod later_faults;
 pub mod presets;
 mod validation;
 
+use std::time::Duration;
+
 use bytesize::ByteSize;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -17,6 +19,8 @@ use crate::fault::{Fault, FaultFields};
 use crate::input::{Name, TimeSpan};
 use crate::role::Role;
 
+/// The default timeout of a call in the SDKs.
+const DEFAULT_RETRY_WINDOW: Duration = Duration::from_secs(120);
 const DEFAULT_VALIDATOR_COUNT: u16 = 100;
 /// Writers without a gateway process, for applications that embed the client.
 const SPARE_WRITER_COUNT: u16 = 4;
@@ -61,6 +65,13 @@ pub struct Scenario {
     pub allowed_hosts: Vec<String>,
     /// Makes the last gateway believe this validator without verifying anything
     pub trusted_validator: Option<u16>,
+    /// Keeps the data directory within this size, such as "10GB", by removing the oldest history [default: nothing is removed]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Option<String>")]
+    pub retain: Option<ByteSize>,
+    /// With `retain`, the time for which a retry with the same idempotency key is saved only once, in whole seconds [default: "2m"]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retry_window: Option<TimeSpan>,
     pub tuning: TuningOverrides,
     #[serde(skip_serializing_if = "FindingSettings::is_default")]
     pub findings: FindingSettings,
@@ -142,6 +153,16 @@ impl Scenario {
     /// `NetworkOptions` sets the seed before a network starts.
     pub fn get_seed(&self) -> u64 {
         self.seed.unwrap_or_default()
+    }
+
+    /// `retain` divided by `divisor`, in bytes.
+    pub fn get_retain_share(&self, divisor: u64) -> Option<u64> {
+        self.retain.map(|size| size.as_u64() / divisor)
+    }
+
+    /// It applies only to a network that removes history.
+    pub fn get_retry_window(&self) -> Duration {
+        self.retry_window.map_or(DEFAULT_RETRY_WINDOW, TimeSpan::to_duration)
     }
 
     pub fn get_node_count(&self, role: Role) -> u16 {

@@ -2,18 +2,25 @@
 
 use std::collections::BTreeSet;
 
+use bytesize::ByteSize;
 use wildgate_types::GenesisError;
 
 use super::{MAX_GATEWAY_COUNT, Scenario};
 use crate::fault::{FaultType, Selector};
 use crate::input::{FieldError, check_field};
+use crate::retention::SEGMENT_SHARE_DIVISOR;
 use crate::role::Role;
 
 const MAX_SCHEDULED_FAULT_COUNT: usize = 1_000;
+const MAX_RETRY_WINDOW_S: i64 = 30 * 24 * 3_600;
+const MIN_RETAIN_MIB: u64 = 8;
+/// A log's checkpoint, its zeros and its text log take about half of this, and cannot be removed.
+const MIN_RETAIN_MIB_PER_LOG: u64 = 2;
 
 impl Scenario {
     pub(crate) fn validate_fields(&self) -> Result<(), FieldError> {
         self.validate_parameters()?;
+        self.validate_retention()?;
         for pointer in &self.findings.scope {
             check_field!(
                 pointer.starts_with('/'),
@@ -83,6 +90,36 @@ impl Scenario {
                 size.as_u64() >= 64 << 10,
                 "tuning.segment_size",
                 "is {size}; expected at least 64 KiB"
+            );
+        }
+        Ok(())
+    }
+
+    fn validate_retention(&self) -> Result<(), FieldError> {
+        if let Some(window) = self.retry_window {
+            let is_valid = window.milliseconds % 1_000 == 0
+                && (1..=MAX_RETRY_WINDOW_S).contains(&(window.milliseconds / 1_000));
+            check_field!(is_valid, "retry_window", "is {window}; expected whole seconds from 1s to 720h");
+            check_field!(
+                self.retain.is_some(),
+                "retry_window",
+                "requires `retain`, without which a key never expires"
+            );
+        }
+        let Some(size) = self.retain else { return Ok(()) };
+        let log_count = u64::from(self.get_node_count(Role::Validator) + self.get_node_count(Role::Gateway));
+        let min_size = ByteSize::mib(MIN_RETAIN_MIB + MIN_RETAIN_MIB_PER_LOG * log_count);
+        check_field!(
+            size >= min_size,
+            "retain",
+            "is {size}; expected at least {min_size} for {log_count} validators and gateways"
+        );
+        let max_segment_size = ByteSize(size.as_u64() / SEGMENT_SHARE_DIVISOR);
+        if let Some(segment_size) = self.tuning.segment_size {
+            check_field!(
+                segment_size <= max_segment_size,
+                "tuning.segment_size",
+                "is {segment_size}; expected at most {max_segment_size} for a `retain` of {size}"
             );
         }
         Ok(())

@@ -11,13 +11,14 @@ use wildgate_node::data_dir::{
     CLOCK_FILE_NAME, DataDir, KeyFile, ignore_not_found, is_present, list_directory, read_versioned_json,
     replace_contents,
 };
-use wildgate_types::{Behavior, Genesis, Peer};
+use wildgate_types::{Behavior, Genesis, Height, Peer};
 
 use crate::descriptor::NetworkDescriptor;
 use crate::history::MachineHistory;
 use crate::network_options::NetworkOptions;
 use crate::plan::{FaultPlan, PersistentFaultState};
 use crate::rendezvous::RendezvousFile;
+use crate::retention::{AuditedPrefix, RetentionIndex};
 use crate::role::Role;
 use crate::scenario::Scenario;
 use crate::settings::Settings;
@@ -46,6 +47,9 @@ pub struct SnapshotManifest {
     /// The validators that were ever hostile.
     pub past_behaviors: BTreeMap<u16, BTreeSet<Behavior>>,
     pub node_files: Vec<NodeFiles>,
+    /// Empty if nothing was removed. Otherwise the chain starts after the first, and the shards after the last.
+    #[serde(default)]
+    pub audited_prefixes: Vec<Option<AuditedPrefix>>,
 }
 
 /// All files of the operators on the machine of `settings`, and the commit times of its gateways.
@@ -133,7 +137,46 @@ impl SnapshotManifest {
         if scenario.get_parameters(0).epoch_length != genesis.parameters.epoch_length {
             scenario.epoch_length = Some(genesis.parameters.epoch_length);
         }
-        Ok(Self { genesis, scenario, has_duplicate_share, keys, past_behaviors, node_files })
+        Ok(Self {
+            genesis,
+            scenario,
+            has_duplicate_share,
+            keys,
+            past_behaviors,
+            node_files,
+            audited_prefixes: Vec::new(),
+        })
+    }
+
+    /// Adds the prefixes of `data_dir` from the one that ends at `start_height` on.
+    pub fn read_prefixes(&mut self, data_dir: &DataDir, start_height: Height) -> Result<()> {
+        let index = RetentionIndex::read_from(data_dir)?;
+        if index.get_audited_height() > Height(0) {
+            let heights = index.prefix_heights.into_iter().filter(|&height| height >= start_height);
+            self.audited_prefixes =
+                heights.map(|height| AuditedPrefix::read_from(data_dir, height)).collect::<Result<_>>()?;
+        }
+        Ok(())
+    }
+
+    /// The prefix that the chain continues; `None` if it starts at genesis.
+    pub fn get_first_prefix(&self) -> Option<&AuditedPrefix> {
+        self.audited_prefixes.first()?.as_ref()
+    }
+
+    pub fn list_prefix_heights(&self) -> impl Iterator<Item = Height> {
+        self.audited_prefixes.iter().map(|prefix| prefix.as_ref().map_or(Height(0), |prefix| prefix.height))
+    }
+
+    pub(super) fn write_prefixes(&self, data_dir: &DataDir) -> Result<()> {
+        if self.audited_prefixes.is_empty() {
+            return Ok(());
+        }
+        RetentionIndex::create_directory(data_dir)?;
+        self.audited_prefixes.iter().flatten().try_for_each(|prefix| prefix.write_to(data_dir))?;
+        let mut index = RetentionIndex::default();
+        index.prefix_heights = self.list_prefix_heights().collect();
+        index.write_to(data_dir)
     }
 
     /// The scenario of a network that is restored from `source` with `options`.

@@ -21,6 +21,7 @@ use wildgate_types::*;
 
 use crate::admission::ParsedWrite;
 use crate::identity::{IndexUpdate, ShortHash};
+use crate::key_files::KeyFiles;
 use crate::key_index::KeyIndex;
 use crate::key_index::tests::create_checkpoint;
 use crate::write_table::{Admission, NewWrite, WriteTable, convert_write_error};
@@ -129,7 +130,7 @@ struct GatewayProcess {
     queue: WriteQueue<ReceiptSender>,
     seal_jobs: Vec<SealJob<ReceiptSender>>,
     table: WriteTable,
-    index: KeyIndex,
+    index: KeyFiles,
 }
 
 impl GatewayProcess {
@@ -162,7 +163,7 @@ impl GatewayProcess {
             queue: WriteQueue::new(&ChainState::new(committee.clone()), now.unix_ms),
             seal_jobs: Vec::new(),
             table: WriteTable::default(),
-            index: KeyIndex::open(index_file.path()).unwrap(),
+            index: KeyFiles::from_index(KeyIndex::open(index_file.path()).unwrap()),
         }
     }
 

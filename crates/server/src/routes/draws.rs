@@ -8,7 +8,7 @@ use wildgate_api::schema::{FilterParameters, OrderParameters, PageParameters, Pr
 use wildgate_api::{Draw, DrawPage, DrawStatus, Problem};
 use wildgate_beacon::BeaconLedger;
 use wildgate_payload::RecordFields;
-use wildgate_types::{Height, Position};
+use wildgate_types::{Height, KeptDraw, Position};
 
 use crate::loaded_batch::{EntryKind, LoadedBatch};
 use crate::query::{QueryParameters, parse_integer};
@@ -50,6 +50,7 @@ fn resolve_record(reader: &ReadState, position: Position, height: Height, record
 ), responses(
     (status = 200, description = "The draw, which is still pending if `wait` ran out", body = Draw),
     (status = 404, response = ProblemResponse),
+    (status = 410, response = ProblemResponse),
 ))]
 pub(super) async fn get_draw(
     State(mut reader): State<ReadState>,
@@ -86,6 +87,12 @@ struct LoadedDraw {
 }
 
 async fn load_draw(reader: &ReadState, position: Position) -> Result<LoadedDraw, Problem> {
+    let kept_draw = reader.index.read_retained().find_kept_draw(position);
+    if let Some(KeptDraw { height, record, .. }) = kept_draw
+        && let Some(draw) = resolve_record(reader, position, height, record.as_bytes())
+    {
+        return Ok(LoadedDraw { draw, height, record: Some(record.into_bytes()) });
+    }
     let read = move |reader: ReadState| async move {
         let batch = reader.load_records(&reader.locate_batch_at(position).await?, position, 1).await?;
         let (record, height) =
@@ -107,6 +114,7 @@ async fn load_draw(reader: &ReadState, position: Position) -> Result<LoadedDraw,
 /// The page may be shorter than `limit`, and is empty only if the log has no further draw.
 #[utoipa::path(get, path = "/v1/draws", tag = "draws", params(PageParameters, FilterParameters, OrderParameters), responses(
     (status = 200, description = "Draws in position order", body = DrawPage),
+    (status = 410, response = ProblemResponse),
 ))]
 pub(super) async fn list_draws(
     State(reader): State<ReadState>,

@@ -2,7 +2,7 @@
 
 use axum::extract::State;
 use axum::response::Response;
-use wildgate_api::schema::PageParameters;
+use wildgate_api::schema::{PageParameters, ProblemResponse};
 use wildgate_api::{BeaconState, HeightPage, HeightSummary, LeaderSource, Problem};
 use wildgate_types::{Height, Position, ValidatorIndex, View};
 
@@ -20,6 +20,7 @@ const SUMMARY_BYTES: usize = 512;
 /// only above the committed height.
 #[utoipa::path(get, path = "/v1/heights", tag = "chain", params(PageParameters), responses(
     (status = 200, description = "Consecutive heights", body = HeightPage),
+    (status = 410, response = ProblemResponse),
 ))]
 pub(super) async fn list_heights(
     State(reader): State<ReadState>,
@@ -28,6 +29,7 @@ pub(super) async fn list_heights(
     query.check_names(&["from", "limit"])?;
     let (from, limit) = query.parse_page(MAX_PAGE_HEIGHT_COUNT)?;
     reader.check_readable()?;
+    reader.index.read_retained().check_height(Height(from))?;
     let height_count = (reader.index.get_committed_height().0 + 1).saturating_sub(from).min(limit as u64);
     let read = move |reader: ReadState| async move {
         let (editor, mut heights) = (reader.source.get_editor(), Vec::new());

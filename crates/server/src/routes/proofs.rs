@@ -19,6 +19,7 @@ use crate::scheduler::ReadSize;
 #[utoipa::path(get, path = "/v1/proofs/{position}", tag = "records", params(("position" = u64, Path)), responses(
     (status = 200, description = "The proof", body = RecordProof),
     (status = 404, response = ProblemResponse),
+    (status = 410, response = ProblemResponse),
 ))]
 pub(super) async fn get_proof(
     State(mut reader): State<ReadState>,

@@ -11,7 +11,9 @@ use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use wildgate_api::Problem;
-use wildgate_api::schema::{FilterParameters, OrderParameters, PageParameters, RecordPageSchema};
+use wildgate_api::schema::{
+    FilterParameters, OrderParameters, PageParameters, ProblemResponse, RecordPageSchema,
+};
 use wildgate_payload::write_positioned_record;
 use wildgate_types::{Height, Position};
 
@@ -68,6 +70,7 @@ fn write_event(output: &mut Vec<u8>, position: Position, height: Height, record:
 /// The page starts at position `from`. It may be shorter than `limit`, and is empty only at the end of the log.
 #[utoipa::path(get, path = "/v1/records", tag = "records", params(PageParameters, FilterParameters, OrderParameters), responses(
     (status = 200, description = "Records in position order", body = RecordPageSchema),
+    (status = 410, response = ProblemResponse),
 ))]
 pub(super) async fn list_records(
     State(reader): State<ReadState>,
@@ -85,6 +88,7 @@ pub(super) async fn list_records(
     FilterParameters,
 ), responses(
     (status = 200, description = "An endless stream", content_type = "text/event-stream", body = String),
+    (status = 410, response = ProblemResponse),
 ))]
 pub(super) async fn stream_records(
     State(reader): State<ReadState>,
@@ -98,6 +102,7 @@ pub(super) async fn stream_records(
             Position(parse_integer("Last-Event-ID", &String::from_utf8_lossy(value.as_bytes()))?).get_next();
     }
     reader.check_readable()?;
+    reader.check_retained(position)?;
     let scan = Scan { format: &STREAM_FORMAT, filter: query.parse_filter(), position, limit: usize::MAX };
     let budget = Extension(StreamBudget(reader.budget.as_ref().clone()));
     let mut cursor = ScanCursor::new(reader, scan);

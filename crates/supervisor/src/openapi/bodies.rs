@@ -100,6 +100,8 @@ pub(super) struct NetworkStateBody {
     /// The validators that have lost their state and do not vote again yet.
     lost_validators: Vec<i32>,
     disk: Option<wildgate_control::DiskUsage>,
+    /// Only with `retain`.
+    retention: Option<wildgate_control::retention::RetentionState>,
 }
 
 #[derive(JsonSchema)]

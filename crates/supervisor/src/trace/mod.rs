@@ -75,9 +75,13 @@ impl TraceCollector {
     pub fn new(settings: &Settings, data_dir: &DataDir, lock: &'static DirectoryLock) -> Self {
         let (scenario, machine_count) = (&settings.scenario, settings.placement.hosts.len());
         let checker = Checker::new(scenario.findings.clone(), scenario.get_fault_limit());
-        let store = TraceStore::new(data_dir.get_trace_dir(), scenario.findings.trace_limit.as_u64(), || {
-            lock.check_held().is_ok()
-        });
+        let max_bytes =
+            scenario.get_retain_share(wildgate_control::retention::SEGMENT_SHARE_DIVISOR).unwrap_or(u64::MAX);
+        let store = TraceStore::new(
+            data_dir.get_trace_dir(),
+            scenario.findings.trace_limit.as_u64().min(max_bytes),
+            || lock.check_held().is_ok(),
+        );
         let requests = std::iter::repeat_with(PageRequest::default).take(machine_count).collect();
         Self {
             collected: Arc::new(CollectedTrace::new(checker, store, machine_count).into()),

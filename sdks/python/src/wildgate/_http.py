@@ -48,6 +48,7 @@ def read_problem(response: urllib3.BaseHTTPResponse) -> ApiError:
     with suppress(ValueError, KeyError, TypeError):
         problem = parse_json(response.data)
         error = ApiError(response.status, problem["detail"], problem.get("code"), problem.get("receipt"))
+        error.first_position = problem.get("first_position")
     with suppress(urllib3.exceptions.InvalidHeader):
         error.retry_after_s = urllib3.Retry().get_retry_after(response) or 0
     return error

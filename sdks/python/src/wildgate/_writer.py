@@ -106,6 +106,8 @@ class Writer:
         self._gateways = gateways
         # The keys that have an attempt with an unknown result and no receipt yet, each with its draw's round.
         self._unresolved_rounds: dict[str, int | None] = {}
+        # When the first such attempt of each of those keys started.
+        self._unresolved_times: dict[str, float] = {}
 
     def start_call(self, key: str | None, timeout_s: float, is_resend: bool, operation: str | None = None) -> Call:
         seen_height = None if is_resend or key in self._unresolved_rounds else self._gateways.get_seen_height()
@@ -133,13 +135,18 @@ class Writer:
             is_resend = is_resend or key in self._unresolved_rounds
             path = "/v1/records?allow_late=true" if is_resend else "/v1/records"
             headers = {"Idempotency-Key": key, **call.build_headers()}
+            start_time = time.monotonic()
+            if (first_time := self._unresolved_times.get(key)) is not None:
+                headers["Wildgate-Retry-Age"] = str(int(max(0, start_time - first_time) * 1000))
             try:
                 receipt = check_receipt(endpoint.request_json("POST", path, timeout_s, body, headers), len(records))
             except BaseException as error:
                 if is_outcome_unknown(error):
                     self._unresolved_rounds[key], is_resend = draw_round, True
+                    self._unresolved_times.setdefault(key, start_time)
                 raise
             self._unresolved_rounds.pop(key, None)
+            self._unresolved_times.pop(key, None)
             self._gateways.record_height(endpoint, receipt["height"])
             return receipt
 

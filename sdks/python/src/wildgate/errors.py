@@ -11,7 +11,7 @@ class ApiError(WildgateError):
     """The server refused the request. A refused write is not saved.
 
     `code` tells the causes of a 422 apart. With `idempotency_key_reused`, `receipt` is that of the key's
-    first request, once it is saved.
+    first request, once it is saved. With 410, `retain` has removed the log below `first_position`.
     """
 
     def __init__(self, status: int, detail: str, code: str | None = None, receipt: Receipt | None = None) -> None:
@@ -21,6 +21,7 @@ class ApiError(WildgateError):
         self.code = code
         self.receipt = receipt
         self.retry_after_s = 0.0
+        self.first_position: int | None = None
 
     def __str__(self) -> str:
         return f"HTTP {self.status}: {self.detail}"
@@ -29,14 +30,18 @@ class ApiError(WildgateError):
 class UnknownOutcomeError(WildgateError, TimeoutError):
     """A write got no receipt, and may still be saved.
 
-    Repeating the call with `idempotency_key`, and for `submit_draw` with `round`, saves it at most once.
+    Repeating the call with `idempotency_key`, and for `submit_draw` with `round`, saves it at most once; on a
+    network with `retain`, only within `retry_window_s` of the first attempt.
     `round` is `None` unless an attempt of `submit_draw` may have been admitted. After `submit_in_batches`,
     `receipts` are those of the requests before the unresolved one.
     """
 
     def __init__(self, idempotency_key: str, cause: Exception, round: int | None = None) -> None:
         arguments = f"{idempotency_key=}" if round is None else f"{idempotency_key=} and {round=}"
-        super().__init__(f"{cause}; the write may still be saved, so repeat the call with {arguments}")
+        if isinstance(cause, ApiError) and cause.code == "retry_window_expired":
+            super().__init__(f"{cause}; a repeat with {arguments} could save it twice")
+        else:
+            super().__init__(f"{cause}; the write may still be saved, so repeat the call with {arguments}")
         self.idempotency_key = idempotency_key
         self.round = round
         self.receipts: list[Receipt] = []

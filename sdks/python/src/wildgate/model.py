@@ -125,6 +125,9 @@ class Status(TypedDict):
     leader: int | None
     next_draw_round: int
     beacon_period_s: int
+    # Only with `retain`.
+    first_position: NotRequired[int]
+    retry_window_s: NotRequired[int]
 
 
 class BeaconRound(TypedDict):

@@ -32,6 +32,7 @@ class NetworkOptions(TypedDict, total=False):
     seed: int | None
     beacon_mode: Literal["periodic", "on_demand"] | None
     allow_forced_draws: bool | None
+    retain: str | None
     from_snapshot: str | Path | None
     from_dir: str | Path | None
 

@@ -25,6 +25,7 @@ NETWORK_OPTIONS: dict[str, dict[str, Any]] = {
     "seed": {"type": int, "metavar": "N", "help": "seed of the keys, the beacon values and the faults"},
     "beacon_mode": {"metavar": "MODE", "help": "periodic, or on_demand for fast and repeatable draws"},
     "allow_forced_draws": {"action": "store_true", "help": "permit Network.force_draw"},
+    "retain": {"metavar": "SIZE", "help": "limit of the data directory, such as 10GB"},
 }
 MAX_NAME_LENGTH = 60
 MAX_NODE_ID_LENGTH = 500

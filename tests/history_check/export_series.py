@@ -1,0 +1,47 @@
+"""Joins the overlapping exports of a network with `retain` into one that starts at genesis."""
+
+import itertools
+import json
+import threading
+from pathlib import Path
+from typing import Any
+
+from network import Network
+
+EXPORT_INTERVAL_S = 1.0
+
+
+class ExportSeries:
+    def __init__(self, network: Network, path: Path) -> None:
+        self.network, self.path = network, path
+        self.header: Any = None
+        self.commit: Any = None
+        # The latest line of each height and position. A height that no export has shows as a gap.
+        self.heights: dict[int, Any] = {}
+        self.records: dict[int, Any] = {}
+
+    def export_periodically(self, is_stopped: threading.Event) -> None:
+        """An export may fail during a fault; the next one has its heights, because they are within the retry window."""
+        while not is_stopped.wait(EXPORT_INTERVAL_S):
+            if self.network.run_command("export", str(self.path)).returncode == 0:
+                self.add_export()
+
+    def add_export(self) -> None:
+        header, *lines = map(json.loads, self.path.read_bytes().split(b"\n")[:-1])
+        self.header = header | {"format_version": header["genesis"]["format_version"]}
+        for line in self.records.values():
+            line["is_from_earlier_export"] = True
+        for line in lines:
+            if line["type"] == "commit":
+                self.commit = line
+            elif line["type"] == "height":
+                self.heights[line["summary"]["height"]] = line
+            elif line["type"] == "record":
+                self.records[line["position"]] = line
+
+    def join_exports(self) -> None:
+        """Replaces the last export with the joined one."""
+        self.add_export()
+        tables = [[table[key] for key in sorted(table)] for table in (self.heights, self.records)]
+        lines = itertools.chain([self.header, self.commit], *tables)
+        self.path.write_text("".join(f"{json.dumps(line)}\n" for line in lines))
