@@ -95,11 +95,19 @@ pub(crate) async fn trace_waiting_write(gateway: Arc<Gateway>, request: Request)
 }
 
 async fn receive_write(gateway: &Gateway, parts: &Parts, body: Body) -> Result<ReceivedWrite, Problem> {
-    let (body, reservation) = read_body(body, &gateway.buffered_body_bytes).await?;
+    let check_capacity = |body_bytes| match parse_idempotency_key(&parts.headers) {
+        // The trace needs the records of a waiting write, which is checked in its turn.
+        Ok(key) if parts.extensions.get::<WaitingRequest>().is_none() => {
+            gateway.writes.check_capacity(key, body_bytes)
+        }
+        _ => Ok(()),
+    };
+    let expected_bytes = get_expected_size(&body);
+    let admission = expected_bytes.map_or(Ok(()), check_capacity);
+    let (body, reservation) = read_body(body, admission, &gateway.buffered_body_bytes).await?;
     let (key, allow_late) = (parse_idempotency_key(&parts.headers)?, parse_allow_late(&parts.uri)?);
-    // The trace needs the records of a waiting write, which is checked in its turn.
-    if parts.extensions.get::<WaitingRequest>().is_none() {
-        gateway.writes.check_capacity(key, body.len())?;
+    if expected_bytes.is_none() {
+        check_capacity(body.len())?;
     }
     crate::retention::check_retry_age(&gateway.chain_index, &parts.headers)?;
     let (write, _reservation) = if body.len() <= MAX_INLINE_PARSE_BYTES {
@@ -221,10 +229,21 @@ impl Drop for BodyReservation {
     }
 }
 
+/// `None` if the size is unknown, or above the limit.
+fn get_expected_size(body: &Body) -> Option<usize> {
+    body.size_hint().exact()?.try_into().ok().filter(|&byte_count| byte_count <= MAX_REQUEST_BYTES)
+}
+
+/// With an error as its `admission`, the body is discarded as it arrives.
+///
 /// A stalled upload must not keep its share of `MAX_BUFFERED_BODY_BYTES`, or a few would refuse every write.
-async fn read_body(body: Body, total_bytes: &Arc<AtomicUsize>) -> Result<(Bytes, BodyReservation), Problem> {
+async fn read_body(
+    body: Body,
+    admission: Result<(), Problem>,
+    total_bytes: &Arc<AtomicUsize>,
+) -> Result<(Bytes, BodyReservation), Problem> {
     const BODY_TIMEOUT: Duration = Duration::from_secs(60);
-    tokio::time::timeout(BODY_TIMEOUT, collect_body(body, total_bytes)).await.map_err(|_| {
+    tokio::time::timeout(BODY_TIMEOUT, collect_body(body, admission, total_bytes)).await.map_err(|_| {
         Problem::new(
             StatusCode::REQUEST_TIMEOUT,
             format!("the request body did not arrive within {BODY_TIMEOUT:?}"),
@@ -234,13 +253,13 @@ async fn read_body(body: Body, total_bytes: &Arc<AtomicUsize>) -> Result<(Bytes,
 
 async fn collect_body(
     body: Body,
+    admission: Result<(), Problem>,
     total_bytes: &Arc<AtomicUsize>,
 ) -> Result<(Bytes, BodyReservation), Problem> {
-    let expected_bytes =
-        body.size_hint().exact().filter(|&byte_count| byte_count <= MAX_REQUEST_BYTES as u64);
-    let expected_bytes = expected_bytes.unwrap_or(0) as usize;
-    let mut accepted =
-        Some((Vec::new(), BodyReservation { total_bytes: total_bytes.clone(), byte_count: 0 }));
+    let expected_bytes = get_expected_size(&body).unwrap_or(0);
+    let mut accepted = admission
+        .is_ok()
+        .then(|| (Vec::new(), BodyReservation { total_bytes: total_bytes.clone(), byte_count: 0 }));
     let (mut chunks, mut byte_count) = (body.into_data_stream(), 0);
     while byte_count <= MAX_DISCARDED_BODY_BYTES
         && let Some(chunk) = chunks.next().await
@@ -266,6 +285,7 @@ async fn collect_body(
             bytes.extend_from_slice(&chunk);
         }
     }
+    admission?;
     match accepted {
         Some((bytes, reservation)) => Ok((bytes.into(), reservation)),
         None if byte_count > MAX_REQUEST_BYTES => {
@@ -318,7 +338,8 @@ mod tests {
         let first_chunk = futures::stream::iter([std::io::Result::Ok(vec![b' '; 1_000])]);
         let body = Body::from_stream(first_chunk.chain(futures::stream::pending()));
         let total_bytes = Arc::default();
-        let result = tokio::time::timeout(Duration::from_secs(3_600), read_body(body, &total_bytes)).await;
+        let result =
+            tokio::time::timeout(Duration::from_secs(3_600), read_body(body, Ok(()), &total_bytes)).await;
         assert_eq!(result.unwrap().err().map(|problem| problem.status), Some(408));
         assert_eq!(total_bytes.load(Ordering::Relaxed), 0);
     }
@@ -330,7 +351,7 @@ mod tests {
             assert!(buffer.is_unique(), "an earlier chunk still shares the buffer");
             std::io::Result::Ok(buffer.slice(..1))
         });
-        assert_eq!(read_body(Body::from_stream(chunks), &Arc::default()).await.unwrap().0, "   ");
+        assert_eq!(read_body(Body::from_stream(chunks), Ok(()), &Arc::default()).await.unwrap().0, "   ");
     }
 
     #[test]
