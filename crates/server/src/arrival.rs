@@ -223,6 +223,14 @@ impl InputTimes {
         });
     }
 
+    /// The connection has put `byte_count` bytes of its own before its unconsumed input.
+    pub fn record_prefix(&mut self, byte_count: usize) {
+        let chunk_offsets = self.chunks.iter_mut().map(|chunk| &mut chunk.end_offset);
+        for offset in chunk_offsets.chain([&mut self.end_offset, &mut self.reported_offset]) {
+            *offset += byte_count as u64;
+        }
+    }
+
     /// The connection reads no more until it has served a request.
     pub fn record_full_buffer(&mut self) {
         let start_time = self.update_backlog(Instant::now());

@@ -1,10 +1,10 @@
 //! Serves one HTTP connection, which holds no buffer between its requests.
 //!
 //! hyper keeps 16 to 64 KiB per connection for as long as it owns it, so it gets a connection for one exchange at
-//! a time (`hyper_exchange`). A small write in the usual form does not need it at all (`plain_request`).
+//! a time (`hyper_exchange`). A small write or a poll in the usual form does not need it at all (`plain_request`).
 
 use std::cell::RefCell;
-use std::future::poll_fn;
+use std::future::{self, poll_fn};
 use std::io::Read as _;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
@@ -12,8 +12,10 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Body;
-use axum::http::{Request, StatusCode};
+use axum::http::{Method, Request, StatusCode};
 use axum::response::{IntoResponse, Response};
+use futures::FutureExt;
+use parking_lot::Mutex;
 use rustix::net::{SendFlags, send};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
@@ -27,7 +29,7 @@ use crate::hyper_exchange::{
     ExchangeInput, ReportInput, has_unsent_bytes, serve_exchange, wait_for_transmission,
 };
 use crate::intake::{record_socket_wait, sample_socket_wait};
-use crate::plain_request::{PlainRequest, encode_response, parse_plain_request};
+use crate::plain_request::{PlainRequest, encode_response, is_small_response, parse_plain_request};
 use crate::stall::StallDetector;
 use crate::truncation::Truncation;
 use crate::waiting_writes::report_waiting_writes;
@@ -41,6 +43,8 @@ pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const PLAIN_BODY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds the kernel's memory for a client that reads nothing. It would otherwise take 4 MiB.
 const MAX_UNSENT_SOCKET_BYTES: u32 = 128 << 10;
+
+const PLACEHOLDER_REQUEST: &[u8] = b"GET / HTTP/1.1\r\n\r\n";
 
 thread_local! {
     static READ_BUFFER: RefCell<Box<[u8]>> = RefCell::new(vec![0; MAX_CONNECTION_BUFFER_BYTES].into());
@@ -173,11 +177,12 @@ impl Connection<'_> {
                 report_waiting_writes(input, times, path, answer);
             }
         };
+        let mut large_response = None;
         while let Some(path) = plain_path {
-            let response = match parse_plain_request(&mut self.input, path) {
+            let (is_read, response) = match parse_plain_request(&mut self.input, path) {
                 PlainRequest::Complete(request) => {
                     self.input_times.consume_input(self.input.len());
-                    answer(*request)
+                    (request.method() == Method::GET, answer(*request))
                 }
                 PlainRequest::Partial { byte_count } => {
                     match self.read_until(byte_count, PLAIN_BODY_TIMEOUT).await? {
@@ -188,6 +193,13 @@ impl Connection<'_> {
                 PlainRequest::Other => break,
             };
             let response = check_reset(self.wait_for_response(pin!(response), &report_input).await?)?;
+            if is_read && !is_small_response(&response) {
+                // hyper sends a response only after a request.
+                self.input.splice(..0, PLACEHOLDER_REQUEST.iter().copied());
+                self.input_times.record_prefix(PLACEHOLDER_REQUEST.len());
+                large_response = Some(Box::new(response));
+                break;
+            }
             let missing_bytes = response.extensions().get().map_or(0, |cut: &Truncation| cut.missing_bytes);
             let bytes = encode_response(response).ok_or(ConnectionEnd::Closed)?;
             let bytes = &bytes[self.disconnect.take_probe_byte_count()..bytes.len() - missing_bytes];
@@ -216,6 +228,11 @@ impl Connection<'_> {
             times: &mut self.input_times,
             remainder: &mut self.input,
             report_input: &report_input,
+        };
+        let large_response = Mutex::new(large_response);
+        let answer = &|request| match large_response.lock().take() {
+            Some(response) => future::ready(*response).left_future(),
+            None => answer(request).right_future(),
         };
         // Boxed, because every connection reserves space for this function's future.
         Box::pin(serve_exchange(

@@ -1,4 +1,4 @@
-//! Decodes a small `POST` with a `Content-Length`, and encodes its response, without a connection's state.
+//! Decodes a small `POST` with a `Content-Length`, or a `GET` that apps poll, and encodes its response, without a connection's state.
 //!
 //! It accepts only a form whose framing is unambiguous. hyper gets every other request, and so reports all errors.
 
@@ -9,11 +9,15 @@ use std::task::{Context, Poll, Waker};
 use std::time::SystemTime;
 
 use axum::body::{Body, Bytes, HttpBody};
-use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Uri, header};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Request, Uri, header};
 use axum::response::Response;
 
 use crate::connection::MAX_CONNECTION_BUFFER_BYTES;
 
+/// Thousands of these reads may wait at once, and their responses are usually small.
+const POLLED_PATH_PREFIXES: [&str; 2] = ["/v1/draws/", "/v1/status"];
+/// A larger response to a read needs hyper's flow control, and its limits on unread responses.
+const MAX_SMALL_BODY_BYTES: u64 = 4 << 10;
 const MAX_HEADER_COUNT: usize = 32;
 /// Holds a receipt with its headers.
 const RESPONSE_CAPACITY_BYTES: usize = 256;
@@ -37,7 +41,7 @@ pub(crate) fn is_keep_alive(value: &[u8]) -> bool {
     value.eq_ignore_ascii_case(b"keep-alive")
 }
 
-/// Removes the first request from `input`, if it is a complete and plain `POST` to `path`.
+/// Removes the first request from `input`, if it is a complete and plain `POST` to `path`, or a polled `GET`.
 pub(crate) fn parse_plain_request(input: &mut Vec<u8>, path: &str) -> PlainRequest {
     // The URI, the header values and the body share it. Neither conversion copies.
     let bytes = Bytes::from(std::mem::take(input));
@@ -61,6 +65,10 @@ fn decode_request(input: &Bytes, path: &str) -> (PlainRequest, usize) {
     if input.len() < byte_count {
         return (PlainRequest::Partial { byte_count }, 0);
     }
+    // A client that pipelines reads may never take their responses.
+    if is_polled_read(&head) && input.len() > byte_count {
+        return (PlainRequest::Other, 0);
+    }
     match build_request(&head, input.slice(head_bytes..byte_count), |part| input.slice_ref(part)) {
         Some(request) => (PlainRequest::Complete(Box::new(request)), byte_count),
         None => (PlainRequest::Other, 0),
@@ -70,6 +78,11 @@ fn decode_request(input: &Bytes, path: &str) -> (PlainRequest, usize) {
 pub(crate) fn is_write(head: &httparse::Request<'_, '_>, path: &str) -> bool {
     let query = head.path.and_then(|target| target.strip_prefix(path));
     head.method == Some("POST") && query.is_some_and(|query| query.is_empty() || query.starts_with('?'))
+}
+
+fn is_polled_read(head: &httparse::Request<'_, '_>) -> bool {
+    let is_polled = |target: &str| POLLED_PATH_PREFIXES.iter().any(|prefix| target.starts_with(prefix));
+    head.method == Some("GET") && head.path.is_some_and(is_polled)
 }
 
 /// `None` if the request has a `Transfer-Encoding`, or an invalid or repeated `Content-Length`.
@@ -102,7 +115,10 @@ fn measure_body(head: &httparse::Request<'_, '_>, path: &str) -> Option<usize> {
             return None;
         }
     }
-    read_body_length(head).filter(|_| has_length && head.version == Some(1) && is_write(head, path))
+    let is_plain = |&body_bytes: &usize| {
+        (has_length && is_write(head, path)) || (body_bytes == 0 && is_polled_read(head))
+    };
+    read_body_length(head).filter(is_plain).filter(|_| head.version == Some(1))
 }
 
 pub(crate) fn build_request(
@@ -116,10 +132,20 @@ pub(crate) fn build_request(
         headers.append(HeaderName::from_bytes(name.as_bytes()).ok()?, value);
     }
     let mut request = Request::new(Body::from(body));
-    *request.method_mut() = Method::POST;
+    *request.method_mut() = head.method?.parse().ok()?;
     *request.uri_mut() = Uri::from_maybe_shared(share_bytes(head.path?.as_bytes())).ok()?;
     *request.headers_mut() = headers;
     Some(request)
+}
+
+/// Whether `encode_response` gives a read's `response` as hyper would.
+pub(crate) fn is_small_response(response: &Response) -> bool {
+    response
+        .body()
+        .size_hint()
+        .exact()
+        .is_some_and(|byte_count| (1..=MAX_SMALL_BODY_BYTES).contains(&byte_count))
+        && !response.headers().contains_key(header::CONNECTION)
 }
 
 /// `None` if the body is a stream.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, to_bytes};
+use axum::extract::Path;
 use axum::http::Request;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
@@ -59,6 +60,7 @@ fn start_server() -> TestServer {
         .route("/small", get(async || "read"))
         .route("/large", get(async || "r".repeat(LARGE_RESPONSE_BYTES)))
         .route("/page", get(async || "r".repeat(PAGE_RESPONSE_BYTES)))
+        .route("/v1/draws/{size}", get(get_draw))
         .route("/ignore", post(async || "ignored"));
     let handles = runtimes.each_ref().map(|runtime| runtime.handle().clone());
     runtimes[0].spawn(async move {
@@ -66,6 +68,12 @@ fn start_server() -> TestServer {
         serve_with_writes(listener, router, &HttpAccess::default(), route, &handles).await
     });
     TestServer { address, waiting_writes, _runtimes: runtimes }
+}
+
+async fn get_draw(Path(size): Path<usize>) -> String {
+    // The connection meanwhile finds its socket empty.
+    tokio::task::yield_now().await;
+    "d".repeat(size)
 }
 
 fn open_stream(server: &TestServer) -> TcpStream {
@@ -104,7 +112,7 @@ fn read_response(stream: &mut TcpStream) -> (String, String) {
 /// A request, and the body of its response.
 fn generate_exchange() -> impl Strategy<Value = (String, String)> {
     let body_bytes = prop_oneof![4 => 0..200usize, 1 => 32_600..32_800usize, 1 => Just(100_000)];
-    (0..8, body_bytes).prop_map(|(form_index, body_bytes)| {
+    (0..9, body_bytes).prop_map(|(form_index, body_bytes)| {
         // A decoder that loses the framing would answer the request inside the body.
         let body: String = format_get("/small").chars().cycle().take(body_bytes).collect();
         match form_index {
@@ -116,6 +124,7 @@ fn generate_exchange() -> impl Strategy<Value = (String, String)> {
             }
             3 => (format_post("/write?a=1", "Connection: Keep-Alive\r\n", &body), format!("a=1{body}")),
             4 => (format_post("/write", &"X-Padding: 1\r\n".repeat(40), &body), body),
+            5 => (format_get(&format!("/v1/draws/{body_bytes}")), "d".repeat(body_bytes)),
             _ => (format_post("/write", "", &body), body),
         }
     })
@@ -164,6 +173,29 @@ fn plain_and_other_writes_get_the_same_headers() {
     });
     assert!(plain.contains("access-control-allow-origin: http://localhost"), "{plain:?}");
     assert_eq!(plain, other);
+}
+
+#[test]
+fn polled_reads_of_any_size_get_the_responses_of_hyper() {
+    let server = start_server();
+    let mut stream = open_stream(&server);
+    for size in ["0", "300", "4096", "4097", "1000000", "invalid"] {
+        let [plain, other] = [0, 40].map(|padding_count| {
+            let headers =
+                format!("\r\nContent-Length: 0\r\n{}\r\n", "X-Padding: 1\r\n".repeat(padding_count));
+            stream
+                .write_all(format_get(&format!("/v1/draws/{size}")).replace("\r\n\r\n", &headers).as_bytes())
+                .unwrap();
+            let (head, body) = read_response(&mut stream);
+            let lines = head.lines().filter(|line| !line.starts_with("date: ")).map(str::to_owned);
+            (lines.collect::<std::collections::BTreeSet<_>>(), body)
+        });
+        assert!(
+            plain == other
+                && size.parse().is_ok_and(|size: usize| size == plain.1.len()) == (size != "invalid"),
+            "size={size}"
+        );
+    }
 }
 
 #[test]
