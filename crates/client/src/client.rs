@@ -1,7 +1,6 @@
 //! The handle through which an application writes and reads.
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -10,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
 use wildgate_consensus::LightClient;
-use wildgate_node::{AddressBook, NodeAddresses, NodeFaults, get_unix_time_ms};
+use wildgate_node::{AddressBook, NodeFaults, get_unix_time_ms};
 use wildgate_payload::{Request, SealedPayload};
 use wildgate_producer::{BatchRounds, HeaderSigner, Producer, ProducerConfig, WriteQueue};
 use wildgate_transport::Transport;
@@ -92,9 +91,6 @@ impl Client {
     ) -> io::Result<Self> {
         let ClientConfig { producer, keys, addresses, tuning } = config;
         let committee = light_client.get_chain().get_committee().clone();
-        let is_local =
-            |node: &NodeAddresses| node.peer.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_loopback());
-        let omits_recovery_shards = !addresses.validators.iter().all(is_local);
         let (identity, faults) = (Peer::Producer(producer), watch::channel(NodeFaults::default()).1);
         let (transport, events) =
             Transport::start(committee.clone(), identity, &keys, addresses, None, faults)?;
@@ -108,7 +104,6 @@ impl Client {
             nonce: ByteArray(rand::random()),
             block_interval: tuning.block_interval,
             takes_lease,
-            omits_recovery_shards,
             commit_times: clock_file.as_ref().map_or(Vec::new(), ClockFile::list_commit_times),
         };
         let producer = Producer::new(config, light_client, clock.read_time());

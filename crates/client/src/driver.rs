@@ -11,7 +11,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinHandle;
 use wildgate_consensus::{Envelope, Now};
 use wildgate_node::{get_confirmed_time_ms, get_unix_time_ms};
-use wildgate_payload::{Request, SealError, SealedPayload, seal_batch};
+use wildgate_payload::{Request, SealError, SealedPayload, seal_compact_batch};
 use wildgate_producer::{BatchRounds, Producer, ProducerOutput, QueueAccess, SealedWrites, WriteQueue};
 use wildgate_transport::{EventReceiver, RoundTripSampler, Transport, TransportEvent};
 use wildgate_types::{Committee, HistoryReply, Message, Peer, Round};
@@ -189,7 +189,7 @@ impl ClientDriver {
         for job in seal_jobs {
             let (committee, observer) = (self.committee.clone(), self.seal_observer.clone());
             let seal_requests = move |requests: &[Request]| {
-                let sealed = seal_batch(&committee, requests)?;
+                let sealed = seal_compact_batch(&committee, requests)?;
                 if let Some(observe) = observer.get() {
                     observe(requests, &sealed);
                 }

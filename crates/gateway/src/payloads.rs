@@ -185,7 +185,7 @@ impl PayloadStore {
 pub(crate) fn add_empty_payloads(commit: &mut Commit, empty: &SealedPayload) {
     let headers = commit.segment.blocks.iter().flat_map(Block::list_headers);
     for (header, payload) in headers.zip(commit.payloads.iter_mut().flatten()) {
-        if header.record_count == 0 && header.shards_root == empty.shards.get_root() {
+        if header.record_count == 0 && header.shards_root == empty.shard_tree.get_root() {
             payload.get_or_insert_with(|| empty.build_stored_payload());
         }
     }

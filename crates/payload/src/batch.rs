@@ -6,11 +6,9 @@ use memchr::memmem;
 use wildgate_beacon::DrawRequest;
 use wildgate_types::limits::{MAX_BATCH_PAYLOAD_BYTES, MAX_BATCH_RECORD_COUNT};
 use wildgate_types::merkle::{MerkleTree, hash_leaf};
-use wildgate_types::{
-    BatchHeader, BatchNumber, Blob, Committee, Digest, ProducerId, ShardSet, StoredPayload,
-};
+use wildgate_types::{BatchHeader, BatchNumber, Blob, Committee, Digest, ProducerId, StoredPayload};
 
-use crate::erasure::{build_shard_tree, encode_shards};
+use crate::erasure::{build_shard_tree, encode_shards, hash_shards};
 use crate::layout::{Content, decode_payload, encode_payload};
 use crate::{LabelFilter, MAX_BATCH_CONTENT_BYTES, RecordFields, Request, RequestSpan};
 
@@ -20,7 +18,9 @@ pub const PLACEHOLDER_RECORD: &[u8] = br#"{"kind":"wildgate.undecodable","data":
 #[derive(Clone, Debug)]
 pub struct SealedPayload {
     pub payload: Blob,
-    pub shards: ShardSet,
+    /// For `Batch::shards`.
+    pub shards: Vec<Blob>,
+    pub shard_tree: MerkleTree,
     pub records_root: Digest,
     pub record_count: u32,
     pub draw_count: u32,
@@ -28,7 +28,7 @@ pub struct SealedPayload {
 
 impl SealedPayload {
     pub fn build_stored_payload(&self) -> StoredPayload {
-        StoredPayload { bytes: self.payload.clone(), shard_tree: self.shards.get_tree().clone() }
+        StoredPayload { bytes: self.payload.clone(), shard_tree: self.shard_tree.clone() }
     }
 
     /// The header of this payload, without beacon entries, a clock or forced outcomes.
@@ -41,7 +41,7 @@ impl SealedPayload {
             draw_count: self.draw_count,
             payload_size: self.payload.len() as u32,
             records_root: self.records_root,
-            shards_root: self.shards.get_root(),
+            shards_root: self.shard_tree.get_root(),
             ..BatchHeader::default()
         }
     }
@@ -64,6 +64,22 @@ fn check_limit(unit: &'static str, value: usize, limit: usize) -> Result<(), Sea
 /// Succeeds for one request from `parse_request_body`, and for several requests whose
 /// [`Request::count_bytes`] total at most `MAX_REQUEST_BYTES`.
 pub fn seal_batch(committee: &Committee, requests: &[Request]) -> Result<SealedPayload, SealError> {
+    seal_with_code(requests, |payload| {
+        let shards = encode_shards(committee, payload);
+        (shards.get_tree().clone(), shards.into_shards())
+    })
+}
+
+/// Like [`seal_batch`], with the payload in place of its shards, which are `n / data_shards` times as large. The leader
+/// computes those again with [`crate::expand_batch`].
+pub fn seal_compact_batch(committee: &Committee, requests: &[Request]) -> Result<SealedPayload, SealError> {
+    seal_with_code(requests, |payload| (hash_shards(committee, payload, |_, _| {}), vec![payload.clone()]))
+}
+
+fn seal_with_code(
+    requests: &[Request],
+    encode: impl FnOnce(&Blob) -> (MerkleTree, Vec<Blob>),
+) -> Result<SealedPayload, SealError> {
     let list_records = || requests.iter().flat_map(|request| &request.records);
     let record_count = list_records().count();
     check_limit("records", record_count, MAX_BATCH_RECORD_COUNT as usize)?;
@@ -72,11 +88,13 @@ pub fn seal_batch(committee: &Committee, requests: &[Request]) -> Result<SealedP
         requests.iter().map(Request::count_bytes).sum(),
         MAX_BATCH_CONTENT_BYTES,
     )?;
-    let payload = encode_payload(requests);
+    let payload = Blob::from(encode_payload(requests));
     check_limit("compressed bytes", payload.len(), MAX_BATCH_PAYLOAD_BYTES)?;
+    let (shard_tree, shards) = encode(&payload);
     Ok(SealedPayload {
-        shards: encode_shards(committee, &payload),
-        payload: payload.into(),
+        payload,
+        shards,
+        shard_tree,
         records_root: MerkleTree::new(list_records().map(|record| record.leaf_hash).collect()).get_root(),
         record_count: record_count as u32,
         draw_count: list_records().filter(|record| record.draw_round.is_some()).count() as u32,

@@ -4,6 +4,7 @@
 //! at a time, so the working memory stays in the L2 cache and does not grow with the payload.
 
 mod engine;
+mod field_tables;
 mod multiplier;
 mod single_shard;
 
@@ -71,14 +72,8 @@ impl Geometry {
         for stripe in self.list_stripes() {
             let mut encoder = (self.total_count > 1).then(|| {
                 let recovery_count = self.count_recovery_shards();
-                LowRateEncoder::new(
-                    self.data_count,
-                    recovery_count,
-                    stripe.len(),
-                    CompactEngine::new(),
-                    work.take(),
-                )
-                .expect(VALID_GEOMETRY)
+                LowRateEncoder::new(self.data_count, recovery_count, stripe.len(), CompactEngine, work.take())
+                    .expect(VALID_GEOMETRY)
             });
             for index in 0..self.data_count {
                 let range = self.locate_stripe(index, &stripe);
@@ -100,28 +95,14 @@ impl Geometry {
         }
     }
 
-    fn encode_blobs(self, payload: &[u8]) -> Vec<Blob> {
-        let mut buffer = vec![0; self.total_count * self.shard_size];
-        self.encode_stripes(payload, |index, stripe, bytes| {
-            buffer[self.locate_stripe(index, stripe)].copy_from_slice(bytes);
-        });
-        let mut buffer = Bytes::from(buffer);
-        (0..self.total_count).map(|_| Blob(buffer.split_to(self.shard_size))).collect()
-    }
-
     /// Fills the data shards of `padded_payload` that are not in `shards`, which has `data_count` elements.
     fn decode_stripes(self, shards: &[(usize, &[u8])], padded_payload: &mut [u8]) {
         let mut work = None;
         for stripe in self.list_stripes() {
             let recovery_count = self.count_recovery_shards();
-            let mut decoder = LowRateDecoder::new(
-                self.data_count,
-                recovery_count,
-                stripe.len(),
-                CompactEngine::new(),
-                work,
-            )
-            .expect(VALID_GEOMETRY);
+            let mut decoder =
+                LowRateDecoder::new(self.data_count, recovery_count, stripe.len(), CompactEngine, work)
+                    .expect(VALID_GEOMETRY);
             for &(index, shard) in shards {
                 match index.checked_sub(self.data_count) {
                     None => decoder.add_original_shard(index, &shard[stripe.clone()]),
@@ -139,21 +120,27 @@ impl Geometry {
 
 /// All shards of `payload`.
 pub fn encode_shards(committee: &Committee, payload: &[u8]) -> ShardSet {
-    ShardSet::new(Geometry::new(committee, payload.len()).encode_blobs(payload))
+    ShardSet::new(list_shards(committee, payload))
 }
 
-/// Adds the recovery shards to a batch that has only its data shards. Any other batch is left to `Batch::verify_shards`.
-pub fn add_recovery_shards(committee: &Committee, batch: &mut Batch) {
-    let payload_size = batch.signed_header.header.payload_size as usize;
-    let geometry = Geometry::new(committee, payload_size);
-    if geometry.count_recovery_shards() > 0
-        && payload_size <= MAX_BATCH_PAYLOAD_BYTES
-        && batch.shards.len() == geometry.data_count
-        && batch.shards.iter().all(|shard| shard.len() == geometry.shard_size)
+/// Gives a batch from [`crate::seal_compact_batch`] its shards, which are unverified. Any other batch stays as it is.
+pub fn expand_batch(committee: &Committee, batch: &mut Batch) {
+    if let [payload] = &batch.shards[..]
+        && payload.len() == batch.signed_header.header.payload_size as usize
+        && payload.len() <= MAX_BATCH_PAYLOAD_BYTES
     {
-        let padded_payload = Vec::from_iter(batch.shards.iter().map(|shard| &shard[..])).concat();
-        batch.shards = geometry.encode_blobs(&padded_payload);
+        batch.shards = list_shards(committee, payload);
     }
+}
+
+fn list_shards(committee: &Committee, payload: &[u8]) -> Vec<Blob> {
+    let geometry = Geometry::new(committee, payload.len());
+    let mut buffer = vec![0; geometry.total_count * geometry.shard_size];
+    geometry.encode_stripes(payload, |index, stripe, bytes| {
+        buffer[geometry.locate_stripe(index, stripe)].copy_from_slice(bytes);
+    });
+    let mut buffer = Bytes::from(buffer);
+    (0..geometry.total_count).map(|_| Blob(buffer.split_to(geometry.shard_size))).collect()
 }
 
 /// The Merkle tree of the shards of `payload` if it matches `header`, without storing the shards.
@@ -161,8 +148,17 @@ pub(crate) fn build_shard_tree(
     committee: &Committee,
     header: &BatchHeader,
     payload: &[u8],
-    mut consume: impl FnMut(usize, &[u8]),
+    consume: impl FnMut(usize, &[u8]),
 ) -> Option<MerkleTree> {
+    let tree = hash_shards(committee, payload, consume);
+    (payload.len() == header.payload_size as usize && tree.get_root() == header.shards_root).then_some(tree)
+}
+
+pub(crate) fn hash_shards(
+    committee: &Committee,
+    payload: &[u8],
+    mut consume: impl FnMut(usize, &[u8]),
+) -> MerkleTree {
     let geometry = Geometry::new(committee, payload.len());
     // The incremental form of `merkle::hash_leaf`.
     let mut hashers = vec![Sha256::new_with_prefix([0]); geometry.total_count];
@@ -170,9 +166,7 @@ pub(crate) fn build_shard_tree(
         hashers[index].update(bytes);
         consume(index, bytes);
     });
-    let tree =
-        MerkleTree::new(hashers.into_iter().map(|hasher| ByteArray(hasher.finalize().into())).collect());
-    (payload.len() == header.payload_size as usize && tree.get_root() == header.shards_root).then_some(tree)
+    MerkleTree::new(hashers.into_iter().map(|hasher| ByteArray(hasher.finalize().into())).collect())
 }
 
 /// The shard of `owner`, from the result of [`restore_payload`].

@@ -16,11 +16,11 @@ mod scanner;
 
 pub use batch::{
     DecodedBatch, PLACEHOLDER_RECORD, SealError, SealedPayload, decode_batch, decode_copy, seal_batch,
-    verify_payload,
+    seal_compact_batch, verify_payload,
 };
 pub use body::parse_request_body;
 pub use erasure::{
-    RestoreError, SingleShardEncoder, add_recovery_shards, encode_shards, rebuild_shard, restore_payload,
+    RestoreError, SingleShardEncoder, encode_shards, expand_batch, rebuild_shard, restore_payload,
 };
 pub use excerpt::{GroupTree, MAX_EXCERPT_RECORD_COUNT, decode_excerpt};
 pub use filter::{Label, LabelFilter, list_indexed_prefixes, read_labels};

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use wildgate_types::{Committee, count_distinct_shards};
+use wildgate_types::Committee;
 
 use crate::pacer::SealPacer;
 use crate::rounds::ROUND_POLL_INTERVAL;
@@ -11,8 +11,8 @@ use crate::{SealJob, SealedWrites, WriteQueue};
 
 /// The batches that are being sealed, or that wait for the window to open.
 const MAX_SEALING_BATCH_COUNT: usize = 6;
-/// No further batch is sealed once the payloads and shards of those may take this much.
-const MAX_SEALING_BYTES: usize = 128 << 20;
+/// No further batch is sealed once the requests of those take this much.
+const MAX_SEALING_BYTES: usize = 24 << 20;
 /// After this many batches without a commit or a new leader, only full ones are sealed.
 /// Further batches would only wait for the next leader, where each would cost every validator a check.
 const MAX_UNANSWERED_BATCH_COUNT: u32 = 4;
@@ -38,8 +38,6 @@ pub(crate) struct Batcher<Reply> {
     allow_forced_draws: bool,
     /// See `compute_writer_spacing`.
     pub spacing: Duration,
-    /// The size of a payload with its shards, as a multiple of the payload's.
-    expansion_factor: usize,
     unsent_batches: VecDeque<UnsentBatch>,
     sealed_batches: VecDeque<SealedWrites<Reply>>,
     /// The running seal jobs whose results are dropped.
@@ -52,12 +50,10 @@ pub(crate) struct Batcher<Reply> {
 
 impl<Reply> Batcher<Reply> {
     pub fn new(block_interval: Duration, spacing: Duration, committee: &Committee) -> Self {
-        let parameters = committee.get_parameters();
         Self {
             pacer: SealPacer::new(block_interval),
-            allow_forced_draws: parameters.allow_forced_draws,
+            allow_forced_draws: committee.get_parameters().allow_forced_draws,
             spacing,
-            expansion_factor: 1 + count_distinct_shards(committee).div_ceil(parameters.data_shards.into()),
             unsent_batches: VecDeque::new(),
             sealed_batches: VecDeque::new(),
             discarded_job_count: 0,
@@ -132,9 +128,7 @@ impl<Reply> Batcher<Reply> {
     ) -> Option<Duration> {
         let &SealConditions { now, block_interval, has_uncommitted_batch, empty_batch_delay } = conditions;
         let request_bytes: usize = self.unsent_batches.iter().map(|batch| batch.request_bytes).sum();
-        if self.unsent_batches.len() >= MAX_SEALING_BATCH_COUNT
-            || request_bytes * self.expansion_factor >= MAX_SEALING_BYTES
-        {
+        if self.unsent_batches.len() >= MAX_SEALING_BATCH_COUNT || request_bytes >= MAX_SEALING_BYTES {
             return None;
         }
         let is_sealing = !self.unsent_batches.is_empty();
@@ -171,12 +165,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn fewer_batches_are_sealed_ahead_the_larger_their_shards_are() {
+    fn fewer_batches_are_sealed_ahead_the_larger_they_are() {
         let text = format!(r#"{{"kind":"bet","data":"{}"}}"#, "x".repeat(1_000_000));
-        for (data_shards, record_count, expected_job_count) in
-            [(2, 1, MAX_SEALING_BATCH_COUNT), (5, 16, 2), (2, 16, 1)]
-        {
-            let parameters = Parameters { data_shards, ..Parameters::new(20, 0) };
+        for (record_count, expected_job_count) in [(1, MAX_SEALING_BATCH_COUNT), (8, 4), (16, 2)] {
+            let parameters = Parameters::new(20, 0);
             let committee =
                 Committee::new(generate_genesis(1, Digest::default(), parameters, 20, 1)).unwrap();
             let (now, block_interval) = (Duration::ZERO, Duration::from_millis(50));
@@ -191,7 +183,7 @@ mod tests {
                 SealConditions { now, block_interval, has_uncommitted_batch: false, empty_batch_delay: None };
             let mut jobs = Vec::new();
             batcher.start_seal_jobs(Some(conditions), &mut queue, &mut jobs);
-            assert_eq!(jobs.len(), expected_job_count, "data_shards is {data_shards}");
+            assert_eq!(jobs.len(), expected_job_count, "record_count is {record_count}");
         }
     }
 }

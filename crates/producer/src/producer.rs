@@ -78,8 +78,6 @@ pub struct ProducerConfig {
     pub block_interval: Duration,
     /// Whether the first fence takes the write lease.
     pub takes_lease: bool,
-    /// Whether batches have only their data shards. That costs the leader their encoding, and saves 3/4 of the upload.
-    pub omits_recovery_shards: bool,
     /// The last `ProducerOutput::commit_times` of this writer's earlier process, with their ages at the start of this one.
     pub commit_times: Vec<CommitTime>,
 }
@@ -105,15 +103,7 @@ pub struct Producer<Reply> {
 
 impl<Reply> Producer<Reply> {
     pub fn new(config: ProducerConfig, light_client: LightClient, now: Now) -> Self {
-        let ProducerConfig {
-            producer,
-            signer,
-            nonce,
-            block_interval,
-            takes_lease,
-            omits_recovery_shards,
-            commit_times,
-        } = config;
+        let ProducerConfig { producer, signer, nonce, block_interval, takes_lease, commit_times } = config;
         let committee = light_client.get_chain().get_committee().clone();
         let generation = light_client.get_chain().get_cursor(producer).next.generation;
         let spacing = compute_writer_spacing(producer, block_interval);
@@ -138,7 +128,6 @@ impl<Reply> Producer<Reply> {
             counters: ClientCounters::default(),
             output: ProducerOutput::default(),
         };
-        state.stream.omits_recovery_shards = omits_recovery_shards;
         if takes_lease {
             state.stream.request_lease();
         }

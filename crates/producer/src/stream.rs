@@ -85,8 +85,6 @@ pub(crate) struct BatchStream<Attachment> {
     next_number: BatchNumber,
     previous: Digest,
     in_flight: VecDeque<InFlightBatch<Attachment>>,
-    /// See `ProducerConfig::omits_recovery_shards`.
-    pub omits_recovery_shards: bool,
 }
 
 impl<Attachment> BatchStream<Attachment> {
@@ -112,7 +110,6 @@ impl<Attachment> BatchStream<Attachment> {
             next_number,
             previous: nonce,
             in_flight,
-            omits_recovery_shards: false,
         }
     }
 
@@ -240,13 +237,9 @@ impl<Attachment> BatchStream<Attachment> {
         self.previous = hash;
         self.next_number.sequence += 1;
         let signature = (self.signer.sign_hash)(&hash);
-        let mut shards = sealed.shards.into_shards();
-        if self.omits_recovery_shards {
-            shards.truncate(self.committee.get_parameters().data_shards.into());
-        }
         let batch = Batch {
             signed_header: SignedBatchHeader { header, signature },
-            shards,
+            shards: sealed.shards,
             writer_macs: self.signer.mac_keys.iter().map(|key| key.compute_mac(&hash, &signature)).collect(),
         };
         self.in_flight.push_back(InFlightBatch {

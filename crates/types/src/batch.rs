@@ -321,11 +321,11 @@ impl ShardSet {
     }
 }
 
-/// A batch as its producer sends it to a leader. The first `data_shards` shards are the payload. Between machines
-/// the others are left out, and the leader's driver encodes them again.
+/// A batch as its producer sends it to a leader. The first `data_shards` shards are the payload.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Batch {
     pub signed_header: SignedBatchHeader,
+    /// On the wire it may be the payload alone, which `wildgate_payload::expand_batch` replaces with its shards.
     #[borsh(deserialize_with = "decode_validator_list")]
     pub shards: Vec<Blob>,
     /// By validator. The leader passes each on, and cannot check it.

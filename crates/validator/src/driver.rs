@@ -287,16 +287,16 @@ impl Driver {
                 self.validator.history_fetcher.handle_response(sender, request_id, reply);
                 return Ok(());
             }
-            TransportEvent::Message(sender @ Peer::Producer(_), Message::Batch(mut batch)) => {
-                wildgate_payload::add_recovery_shards(&self.validator.committee, &mut batch);
-                Input::Message(sender, Message::Batch(batch))
-            }
             TransportEvent::Message(peer, message) if self.is_bulk_sync(&message) => {
                 self.announce_bulk_sync();
                 // A segment takes about 4 MiB, which would otherwise stay resident until the end of the sync.
                 return run_at_low_priority(|| {
                     self.handle_input(Input::Message(peer, message)).map(|()| trim_heap())
                 })?;
+            }
+            TransportEvent::Message(peer @ Peer::Producer(_), Message::Batch(mut batch)) => {
+                wildgate_payload::expand_batch(&self.validator.committee, &mut batch);
+                Input::Message(peer, Message::Batch(batch))
             }
             TransportEvent::Message(peer, message) => Input::Message(peer, message),
             TransportEvent::Connected(peer) => Input::Connected(peer),

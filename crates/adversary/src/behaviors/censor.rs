@@ -62,7 +62,7 @@ mod tests {
             let sealed = seal_batch(&committee, &[Request { idempotency_key: None, records }]).unwrap();
             let header = sealed.build_header(ProducerId(0), Default::default(), Default::default());
             let signed_header = SignedBatchHeader { header, signature: Default::default() };
-            let batch = Batch { signed_header, shards: sealed.shards.into_shards(), writer_macs: Vec::new() };
+            let batch = Batch { signed_header, shards: sealed.shards, writer_macs: Vec::new() };
             assert_eq!(
                 ["table/77", "table/7", "table/1"].map(|key| contains_key(&batch, key)),
                 [true, false, false]

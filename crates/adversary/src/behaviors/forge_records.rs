@@ -36,7 +36,7 @@ fn forge_batch(context: &AttackContext<'_>) -> Batch {
     let mut header = sealed.build_header(ProducerId(0), cursor.get_fence_number(), cursor.last_hash);
     header.clock = WriterClock::create_initial(context.get_committee());
     let signed_header = SignedBatchHeader { header, signature: Default::default() };
-    Batch { signed_header, shards: sealed.shards.into_shards(), writer_macs: Vec::new() }
+    Batch { signed_header, shards: sealed.shards, writer_macs: Vec::new() }
 }
 
 impl ForgeRecords {

@@ -224,7 +224,7 @@ impl TestChain {
             .sign_digest(&header.compute_hash(&self.committee));
         block.batches.push(SignedBatchHeader { header, signature });
         edit_batch(&mut block.batches[0]);
-        self.certify_block(block, vec![payload.shards], 3);
+        self.certify_block(block, vec![wildgate_types::ShardSet::new(payload.shards)], 3);
     }
 
     /// Replaces the log of `owner` with the first `block_count` blocks, and the commits among them.

@@ -144,7 +144,6 @@ impl GatewayProcess {
     ) -> Self {
         let committee = &validators.committee;
         let config = ProducerConfig {
-            omits_recovery_shards: false,
             producer: id,
             signer: HeaderSigner::new(
                 committee,

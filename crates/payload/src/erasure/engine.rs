@@ -3,19 +3,17 @@
 //! The library's fast engines build an 8 MiB multiplication table in every process, and evaluate the
 //! error locator at all 65,536 field elements in every decode. See `journal/erasure-engine.md`.
 
-use reed_solomon_simd::engine::tables::{self, Skew};
 use reed_solomon_simd::engine::{Engine, GF_MODULUS, GF_ORDER, GfElement, ShardsRefMut, utils};
 use wildgate_types::limits::MAX_VALIDATOR_COUNT;
 
+use super::field_tables::{LOG, SKEW};
 use super::multiplier::{Multiplier, MultiplierOperation};
 
 /// The data shards are padded to a power of two, and the recovery shards follow them.
 const MAX_POINT_COUNT: usize = 2 * MAX_VALIDATOR_COUNT;
 
 /// Supports only the low-rate code, with at most `MAX_VALIDATOR_COUNT` shards.
-pub struct CompactEngine {
-    skew: &'static Skew,
-}
+pub struct CompactEngine;
 
 /// The arguments that the library passes to a transform.
 struct Transform {
@@ -26,14 +24,10 @@ struct Transform {
 }
 
 impl CompactEngine {
-    pub fn new() -> Self {
-        Self { skew: tables::get_skew() }
-    }
-
     /// Applies the butterflies of the shards that are `distance` apart.
     fn apply_layer(&self, shards: &mut ShardsRefMut, transform: &Transform, distance: usize) {
         for group in (0..transform.truncated_size).step_by(2 * distance) {
-            let logarithm = self.skew[group + distance + transform.skew_delta - 1];
+            let logarithm = SKEW[group + distance + transform.skew_delta - 1];
             // The table has `GF_MODULUS` for a factor of zero.
             let multiplier = (logarithm != GF_MODULUS).then(|| Multiplier::new(logarithm));
             for index in group..group + distance {
@@ -83,12 +77,11 @@ impl Engine for CompactEngine {
     /// The logarithms of all non-zero elements sum to 0, so this is minus the sum over the few known
     /// points. The decoder reads no element above the last known point.
     fn eval_poly(erasures: &mut [GfElement; GF_ORDER], _truncated_size: usize) {
-        let logarithms = &tables::get_exp_log().log;
         let known_points: Vec<usize> = (0..MAX_POINT_COUNT).filter(|&point| erasures[point] == 0).collect();
         let point_count = known_points.last().map_or(0, |last| last + 1);
         for (point, value) in erasures[..point_count].iter_mut().enumerate() {
             // The table has `GF_MODULUS` for zero, which the modulus removes.
-            let sum: u32 = known_points.iter().map(|known| u32::from(logarithms[point ^ known])).sum();
+            let sum: u32 = known_points.iter().map(|known| u32::from(LOG[point ^ known])).sum();
             *value = GF_MODULUS - (sum % u32::from(GF_MODULUS)) as GfElement;
         }
     }

@@ -4,6 +4,8 @@ use std::ops::BitXor;
 
 use reed_solomon_simd::engine::{GfElement, tables};
 
+use super::field_tables::{EXP, LOG};
+
 /// The low bytes of 32 symbols, then their high bytes.
 pub type SymbolBlock = [u8; 64];
 
@@ -32,10 +34,9 @@ impl Multiplier {
             0x0101_0101_0000_0000_0101_0101_0000_0000,
             0x0101_0101_0101_0101_0000_0000_0000_0000,
         ];
-        let field = tables::get_exp_log();
         let mut products = [[0_u128; 4]; 2];
         for bit in 0..16 {
-            let [low, high] = tables::mul(1 << bit, logarithm, &field.exp, &field.log).to_le_bytes();
+            let [low, high] = tables::mul(1 << bit, logarithm, &EXP, &LOG).to_le_bytes();
             products[0][bit / 4] ^= BIT_MASKS[bit % 4] * u128::from(low);
             products[1][bit / 4] ^= BIT_MASKS[bit % 4] * u128::from(high);
         }

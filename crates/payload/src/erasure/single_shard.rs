@@ -1,11 +1,11 @@
 //! Encodes one validator's shard with one multiplication per payload symbol, instead of all shards.
 
-use reed_solomon_simd::engine::tables;
 use wildgate_types::{
     Committee, Shard, StoredPayload, ValidatorIndex, compute_shard_size, count_distinct_shards,
 };
 
 use super::Geometry;
+use super::field_tables::LOG;
 use super::multiplier::{Multiplier, MultiplierOperation, SymbolBlock};
 
 const BLOCK_BYTES: usize = size_of::<SymbolBlock>();
@@ -42,7 +42,7 @@ impl<'a> SingleShardEncoder<'a> {
             let offset = locate_symbol(index);
             let coefficient =
                 usize::from(u16::from_le_bytes([row[offset], row[offset + BLOCK_SYMBOL_COUNT]]));
-            (coefficient != 0).then(|| (index, Multiplier::new(tables::get_exp_log().log[coefficient])))
+            (coefficient != 0).then(|| (index, Multiplier::new(LOG[coefficient])))
         });
         Self { committee, shard_index, terms: terms.collect() }
     }

@@ -81,7 +81,7 @@ fn the_request_with_the_most_records_fits_in_a_batch() {
 fn shards_that_are_not_a_codeword_read_as_placeholders_from_every_subset() {
     let committee = create_committee(7, 2);
     let (mut header, sealed) = seal_requests(&committee, &create_requests());
-    let mut shards = sealed.shards.into_shards();
+    let mut shards = sealed.shards;
     shards[6] = vec![7; shards[6].len()].into();
     header.shards_root = ShardSet::new(shards.clone()).get_root();
     for owners in (0..7).flat_map(|first| (0..first).map(move |second| [first, second])) {

@@ -18,31 +18,6 @@ fn build_header(committee: &Committee, payload: &[u8], shards: &ShardSet) -> Bat
 }
 
 #[test]
-fn recovery_shards_are_added_only_to_a_complete_set_of_data_shards() {
-    for (validator_count, data_shards) in [(4, 1), (10, 2), (100, 25)] {
-        let committee = create_committee(validator_count, data_shards);
-        for size in [0, 129, 100_001] {
-            let payload = generate_payload(&mut ChaCha8Rng::seed_from_u64(1), size);
-            let shards = encode_shards(&committee, &payload);
-            let header = build_header(&committee, &payload, &shards);
-            let signed_header = SignedBatchHeader { header, signature: Default::default() };
-            let full_batch = Batch { signed_header, shards: shards.into_shards(), writer_macs: Vec::new() };
-            let complete_batch = |shards: &[Blob]| {
-                let mut batch = Batch { shards: shards.to_vec(), ..full_batch.clone() };
-                add_recovery_shards(&committee, &mut batch);
-                batch
-            };
-            let mut shards = full_batch.shards[..data_shards.into()].to_vec();
-            assert_eq!(complete_batch(&shards), full_batch);
-            assert_eq!(complete_batch(&full_batch.shards), full_batch);
-            assert_eq!(complete_batch(&shards[1..]).shards, shards[1..]);
-            shards[0] = vec![0; shards[0].len() + 2].into();
-            assert_eq!(complete_batch(&shards).shards, shards);
-        }
-    }
-}
-
-#[test]
 fn any_data_shards_restore_the_payload_and_rebuild_any_shard() {
     let mut generator = ChaCha8Rng::seed_from_u64(1);
     for (validator_count, data_shards) in
@@ -95,4 +70,34 @@ fn repeated_and_missized_shards_do_not_count() {
     let error =
         restore_payload(&committee, &header, &[first.clone(), first, (ValidatorIndex(0), Blob::default())]);
     assert_eq!(error, Err(RestoreError { shard_count: 1, shard_size: 4, required_count: 2 }));
+}
+
+#[test]
+fn compact_batch_expands_to_the_shards_that_its_header_signs() {
+    for (validator_count, data_shards, text_size) in [(4, 1, 1), (4, 1, 2), (7, 3, 1), (100, 25, 200_000)] {
+        let committee = create_committee(validator_count, data_shards);
+        let text: String = ChaCha8Rng::seed_from_u64(1)
+            .sample_iter(rand::distr::Alphanumeric)
+            .take(text_size)
+            .map(char::from)
+            .collect();
+        let records =
+            vec![Record::parse_json(format!(r#"{{"kind":"a","data":"{text}"}}"#).as_bytes()).unwrap()];
+        let requests = [Request { idempotency_key: None, records }];
+        let (compact, full) =
+            (seal_compact_batch(&committee, &requests).unwrap(), seal_batch(&committee, &requests).unwrap());
+        assert_eq!(compact.shards, [full.payload]);
+        let header = compact.build_header(ProducerId(0), BatchNumber::default(), Digest::default());
+        let expand_shards = |shards: Vec<Blob>| {
+            let signed_header = SignedBatchHeader { header: header.clone(), signature: Default::default() };
+            let mut batch = Batch { signed_header, shards, writer_macs: Vec::new() };
+            expand_batch(&committee, &mut batch);
+            batch.verify_shards(&committee).ok().map(ShardSet::into_shards)
+        };
+        assert_eq!(expand_shards(compact.shards).as_ref(), Some(&full.shards));
+        assert_eq!(expand_shards(full.shards.clone()), Some(full.shards));
+        for size in [compact.payload.len(), compact.payload.len() + 1] {
+            assert_eq!(expand_shards(vec![vec![7; size].into()]), None);
+        }
+    }
 }

@@ -56,7 +56,6 @@ impl Fixture {
         let (committee, now) = (Arc::new(Committee::new(genesis).unwrap()), create_time(Duration::ZERO));
         let keys = NodeKeys::derive_from_seed(SEED, Peer::Producer(producer));
         let config = ProducerConfig {
-            omits_recovery_shards: false,
             producer,
             signer: HeaderSigner::new(&committee, producer, &keys),
             nonce: Digest::default(),

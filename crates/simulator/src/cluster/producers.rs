@@ -68,9 +68,11 @@ fn build_payload(
     fill_byte: u8,
 ) -> SealedPayload {
     let shard = Blob::from(vec![fill_byte; compute_shard_size(byte_count, committee)]);
+    let shards = ShardSet::new(vec![shard; count_distinct_shards(committee)]);
     SealedPayload {
         payload: vec![0; byte_count].into(),
-        shards: ShardSet::new(vec![shard; count_distinct_shards(committee)]),
+        shard_tree: shards.get_tree().clone(),
+        shards: shards.into_shards(),
         records_root: Digest::default(),
         record_count: record_count as u32,
         draw_count: 0,
@@ -91,7 +93,6 @@ impl Cluster {
         let mac_keys =
             self.committee.list_validators().map(|validator| create_mac_key(id, validator)).collect();
         let config = ProducerConfig {
-            omits_recovery_shards: false,
             takes_lease: false,
             producer: id,
             signer: HeaderSigner { sign_hash: Box::new(sign_header), mac_keys },
