@@ -106,7 +106,7 @@ impl WriteAdmitter {
     pub fn check_capacity(&self, key: Option<&str>, body_bytes: usize) -> Result<(), Problem> {
         let result = self.client.check_capacity(body_bytes + body_bytes / 2).map_err(convert_write_error);
         let result = result.and_then(|()| {
-            self.shedder.check_write(&self.client.get_status(), body_bytes).map_err(create_overload)
+            self.shedder.check_write(&self.client.get_status(), key, body_bytes).map_err(create_overload)
         });
         result.or_else(|problem| self.is_retry(key.map(ShortHash::hash_key))?.then_some(()).ok_or(problem))
     }

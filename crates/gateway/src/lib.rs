@@ -25,6 +25,7 @@ mod log_trace;
 mod maintenance;
 mod payloads;
 mod read_runtime;
+mod refused_keys;
 mod repair_pacer;
 mod request_faults;
 mod retention;

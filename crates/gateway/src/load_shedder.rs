@@ -11,6 +11,8 @@ use parking_lot::Mutex;
 use wildgate_client::{ClientStatus, SharedReceipt};
 use wildgate_types::{Height, TokenBucket, View};
 
+use crate::refused_keys::RefusedKeys;
+
 /// An overload starts with a backlog of this size,
 const MIN_OVERLOAD_BYTES: u64 = 12 << 20;
 /// whose oldest write has waited this long, and for twice the base latency.
@@ -71,6 +73,7 @@ struct ShedderState {
     /// During an overload: when the backlog last exceeded its limit.
     excess_time: Option<Duration>,
     reserve: TokenBucket,
+    refused_keys: RefusedKeys,
 }
 
 impl ShedderState {
@@ -166,12 +169,25 @@ impl LoadShedder {
     }
 
     /// Call it on the HTTP thread of a write with `byte_count` bytes.
-    pub fn check_write(&self, status: &ClientStatus, byte_count: usize) -> Result<(), Overload> {
+    pub fn check_write(
+        &self,
+        status: &ClientStatus,
+        key: Option<&str>,
+        byte_count: usize,
+    ) -> Result<(), Overload> {
         let (now, mut state) = (self.start_time.elapsed(), self.state.lock());
-        let intake_result =
-            if wildgate_server::is_thread_overloaded() { Err(Overload::Intake) } else { Ok(()) };
-        let result = state.check_backlog(now, (status.committed_height, status.view)).and(intake_result);
-        result.or_else(|overload| state.reserve_bytes(now, byte_count).then_some(()).ok_or(overload))
+        let mut result = state.check_backlog(now, (status.committed_height, status.view));
+        if result.is_ok()
+            && wildgate_server::is_thread_overloaded()
+            && !state.refused_keys.waive_refusal(now, key)
+        {
+            result = Err(Overload::Intake);
+        }
+        if result.is_ok() || state.reserve_bytes(now, byte_count) {
+            return Ok(());
+        }
+        key.into_iter().for_each(|key| state.refused_keys.insert_key(key));
+        result
     }
 
     /// Call it in the order of the write queue.
