@@ -15,8 +15,10 @@ use crate::refused_keys::RefusedKeys;
 
 /// An overload starts with a backlog of this size,
 const MIN_OVERLOAD_BYTES: u64 = 12 << 20;
-/// whose oldest write has waited this long, and for twice the base latency.
-const MIN_OVERLOAD_AGE: Duration = Duration::from_millis(700);
+/// whose oldest write has waited this long, and for twice the base latency,
+const MIN_OVERLOAD_AGE: Duration = Duration::from_millis(600);
+/// unless it shrinks within this time, as it does after a stall.
+const TREND_INTERVAL: Duration = Duration::from_millis(400);
 /// The lowest limit. The *base latency* is the lowest one of a write that was admitted below it.
 const MIN_LIMIT_BYTES: u64 = 2 << 20;
 /// The limit is what is committed in this multiple of the base latency, and `TARGET_DELAY`.
@@ -70,6 +72,8 @@ struct ShedderState {
     /// The start of the current `RATE_INTERVAL`, and the bytes that were committed in it.
     rate_sample: (Duration, u64),
     bytes_per_second: f64,
+    /// The time and the size of a backlog that may start an overload.
+    trend_start: Option<(Duration, u64)>,
     /// During an overload: when the backlog last exceeded its limit.
     excess_time: Option<Duration>,
     reserve: TokenBucket,
@@ -120,11 +124,20 @@ impl ShedderState {
         }
         let min_age = MIN_OVERLOAD_AGE.max(2 * self.base_latency.unwrap_or_default());
         // A single late report can also arrive during an outage.
-        if self.excess_time.is_none()
+        let is_excessive = self.excess_time.is_none()
             && gap < MIN_EXEMPT_DURATION
             && self.backlog_bytes - self.exempt_bytes >= MIN_OVERLOAD_BYTES
-            && self.groups.front().is_some_and(|group| now >= group.start_time + min_age)
-        {
+            && self.groups.front().is_some_and(|group| now >= group.start_time + min_age);
+        if !is_excessive {
+            self.trend_start = None;
+            return;
+        }
+        let (start_time, start_bytes) = *self.trend_start.get_or_insert((now, self.backlog_bytes));
+        if now < start_time + TREND_INTERVAL {
+            return;
+        }
+        self.trend_start = Some((now, self.backlog_bytes));
+        if self.backlog_bytes >= start_bytes {
             // The network may only have become slower, so its base latency is measured again.
             (self.excess_time, self.base_latency) = (Some(now), None);
             self.groups.iter_mut().for_each(|group| group.has_base_latency = false);
@@ -229,6 +242,7 @@ mod tests {
     struct NetworkModel {
         state: ShedderState,
         time_ms: usize,
+        stall_end_ms: usize,
         height: Height,
         /// With their admission times.
         writes: VecDeque<(usize, ReceiptSender)>,
@@ -249,9 +263,9 @@ mod tests {
             let mut totals = SecondTotals::default();
             for _ in 0..1_000 {
                 self.time_ms += 1;
-                if let Some(latency_ms) =
-                    phase.base_latency_ms.filter(|_| self.time_ms.is_multiple_of(BLOCK_INTERVAL_MS))
-                {
+                if let Some(latency_ms) = phase.base_latency_ms.filter(|_| {
+                    self.time_ms.is_multiple_of(BLOCK_INTERVAL_MS) && self.time_ms >= self.stall_end_ms
+                }) {
                     self.commit_block(latency_ms, &mut totals);
                 }
                 let now = Duration::from_millis(self.time_ms as u64);
@@ -288,8 +302,8 @@ mod tests {
     #[test]
     fn overload_keeps_the_full_commit_rate_at_a_low_latency_and_ends_with_its_load() {
         let seconds = simulate_phases(&[NORMAL, OVERLOAD, NORMAL]);
-        assert!(seconds[3].refused_count > 0);
-        check_steady_overload(&seconds[9..13]);
+        assert!(seconds[4].refused_count > 0);
+        check_steady_overload(&seconds[11..13]);
         assert_eq!(count_refusals(&seconds[14..]), 0);
         assert!(seconds[15].max_latency_ms <= 100 + BLOCK_INTERVAL_MS);
     }
@@ -311,6 +325,16 @@ mod tests {
         assert!(seconds[9].refused_count > 0);
         assert_eq!(count_refusals(&seconds[13..16]), 0);
         check_steady_overload(&seconds[57..]);
+    }
+
+    #[test]
+    fn backlog_of_a_short_stall_causes_no_refusal() {
+        let (mut model, peak) = (NetworkModel::default(), Phase { writes_per_ms: CAPACITY - 1, ..NORMAL });
+        model.simulate_second(peak);
+        model.stall_end_ms = model.time_ms + 900;
+        let seconds = [(); 4].map(|()| model.simulate_second(peak));
+        assert!(seconds[0].max_latency_ms >= 900);
+        assert_eq!(count_refusals(&seconds), 0);
     }
 
     #[test]
