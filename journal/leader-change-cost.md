@@ -77,7 +77,7 @@ The guess had been that removing this waste would drain the backlog. But between
 any waste, the backlog needs 80 to 140 s. So longer epochs, or a former leader that forwards its batches, were not built.
 
 The real waste was the erasure code: the gateway uploaded all shards, which are five times the payload here and four times with 100 validators. **Between machines it now uploads only the payload**, and the leader
-encodes the rest again. On one machine the copy is cheap, and each leader would pay for the encoder's tables, so nothing changes there. The test passes with its load and link unchanged. The two other
+encodes the rest again. On one machine the copy is cheap, and each leader would pay for the encoder's tables, so nothing changed there at first; [later it did](gateway-game-load.md). The test passes with its load and link unchanged. The two other
 tests of uplinks got slower links, so that their uploads take as long as before. A load near the new capacity meets the same slow drain, which stays a known issue.
 
 ## Not built
