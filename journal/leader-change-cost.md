@@ -26,6 +26,36 @@ At `I` = 15 ms, the p99 was 165 ms. Failed turns lasted 25 to 48 ms while `T` wa
 
 These two changes together gave a p99 of 67 ms with `mixed` at `I` = 15 ms, and 97 instead of 121 ms with `game` at 20 ms. That is one run each, and the later runs had a quieter host.
 
+## The successor's start
+
+An honest successor proposed 3 to 12 ms after the timeout certificate. It verified three to eight batches and a deferred certificate, while the producer woke 99 followers on the same cores.
+The table has the mean times from the certificate, for 13 to 15 successors of `stall_leader` in each of two runs.
+
+| Variant | Proposal (ms) | First commit (ms) |
+|---|---|---|
+| Before | 5.7; 4.0 | 23.8; 17.9 |
+| The successor gets the batches and verifies them while the probe is open | 2.1; 1.7 | 21.1; 15.5 |
+| And the followers get the certificate before the leader | 4.7; 4.0 | 23.3; 15.7 |
+| **Instead, they get it after the leader, in the order of its proposal** | 2.6; 1.8 | 19.3; 13.2 |
+
+In the second row the proposal overtook the certificate for up to 45 followers, each of which then did a pairing check.
+
+## Deadlines that stayed
+
+Ten simulated seeds of 20 s each, with `I` = 17 ms, epochs of 32 blocks, and costs lowered to the measured 28 ms per block. Each row has about 185 failed turns.
+
+| Variant | Mean p99 (ms) | Honest leaders deposed |
+|---|---|---|
+| Without the prepared successor | 102 | 4 |
+| **With it** | 100 | 0 |
+| And probes of up to 15 ms do not raise `T` | 102 | 6 |
+| The same, and the leader gets only half of the probe's time again | 97 | 9 |
+| The probe leaves `0.25 T` before the deadline, not `0.4 T` | 105 | 8 |
+| The first certificate is due `1.2 T` after the oldest record's arrival, not `2 T` | 95 | 2 |
+
+The last one is a gain, and was not kept. With five producers under `raise_deadlines`, its earlier probes met the hostile leader's first round, and the worst seed's p99 rose from 0.93 to 1.05 s, above the test's bound.
+Giving a leader no further time after a probe whose quorum had no proposal deposed 6 of 40 honest leaders in one real run on a busy host, against 0 to 2.
+
 ## Overload
 
 The simulator's trace of one core beside a busy loop confirmed the guess. Successive leaders proposed first blocks of 3, 5, 7, 11, 15 and 19 batches, and needed 0.25 to 1.3 s to send them.

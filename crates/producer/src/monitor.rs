@@ -59,6 +59,8 @@ struct Turn {
     /// The validators that have timed out by themselves.
     timed_out: BTreeSet<ValidatorIndex>,
     reports: ProposalReports,
+    /// Since the start or the last commit.
+    has_probe: bool,
     min_probe_duration: Duration,
     /// When more than `f` validators first reported an arriving message of the leader, since the turn's latest commit.
     reception_start_time: Option<Duration>,
@@ -199,6 +201,11 @@ impl LeaderMonitor {
         })
     }
 
+    /// Whether a probe has left since the turn's start or its last commit.
+    pub fn has_probed_turn(&self) -> bool {
+        self.turn.as_ref().is_some_and(|turn| turn.has_probe)
+    }
+
     pub fn get_turn(&self) -> Option<(View, ValidatorIndex)> {
         self.turn.as_ref().map(|turn| (turn.view, turn.leader))
     }
@@ -261,6 +268,7 @@ impl LeaderMonitor {
             timeouts,
             timed_out: BTreeSet::new(),
             reports: ProposalReports::default(),
+            has_probe: false,
             min_probe_duration: Duration::MAX,
             reception_start_time: None,
             certificate_count: 0,
@@ -283,8 +291,8 @@ impl LeaderMonitor {
         self.foreign_backlog_bytes = 0;
         self.max_reception_time = Duration::ZERO;
         self.reach_history = ReachHistory::default();
-        let Some(Turn { deadline, reception_start_time, .. }) = &mut self.turn else { return };
-        *reception_start_time = None;
+        let Some(Turn { deadline, reception_start_time, has_probe, .. }) = &mut self.turn else { return };
+        (*reception_start_time, *has_probe) = (None, false);
         let early_time = deadline.compute_due_time(oldest, base_timeout.mul_f64(EARLY_COMMIT_FACTOR));
         deadline.record_commit(
             now,
@@ -466,6 +474,7 @@ impl LeaderMonitor {
         }
         let is_probe_due = self.compute_probe_time(oldest).is_some_and(|time| time <= now);
         let probe = is_probe_due.then(|| self.build_probe(now, light_client));
+        self.turn.as_mut()?.has_probe |= is_probe_due;
         let reserve_time = self.turn.as_ref()?.timeouts.get_reserve_time().filter(|&time| time > now);
         let times = [self.compute_failure_time(oldest), self.compute_probe_time(oldest), reserve_time];
         self.next_deadline = times.into_iter().flatten().min();

@@ -113,6 +113,17 @@ fn leader_has_three_base_timeouts_and_its_slack_and_a_new_leader_less() {
 }
 
 #[test]
+fn timeout_certificate_goes_to_the_new_leader_and_then_to_its_followers_in_the_order_of_their_turns() {
+    let mut fixture = Fixture::start_active();
+    (0..3).for_each(|sender| fixture.deliver_timeout(sender));
+    let recipients: Vec<_> =
+        fixture.poll_output().messages.into_iter().flat_map(|it| it.recipients).collect();
+    let chain = fixture.producer.light_client.get_chain();
+    let expected = [1, 2, 3, 4].map(|attempt| chain.compute_leader(View::new(Epoch(0), attempt)).unwrap());
+    assert_eq!(recipients[..4], expected.map(Peer::Validator));
+}
+
+#[test]
 fn first_certificate_of_a_turn_gives_it_a_further_base_timeout_only_if_it_is_valid() {
     let durations = [true, false].map(|is_valid| {
         let mut fixture = Fixture::start_active();
@@ -357,9 +368,7 @@ fn minute_of_failed_turns_raises_the_deadline_to_many_seconds_if_a_quorum_is_rep
 #[test]
 fn backlog_extends_the_deadline_by_a_base_timeout_per_mebibyte() {
     let mut fixture = Fixture::start_active();
-    let sealed = seal_batch(&fixture.committee, &[]).unwrap();
-    let sealed = SealedPayload { payload: vec![0; (4 << 20) + (256 << 10)].into(), ..sealed };
-    fixture.producer.send_batch(fixture.now, fixture.now.elapsed, sealed, Vec::new(), BatchDraws::default());
+    fixture.send_payload((4 << 20) + (256 << 10));
     assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), INTERVAL * 77 / 10);
 }
 
@@ -436,15 +445,18 @@ fn reply_to_a_probe_that_was_never_sent_earns_the_leader_no_slack() {
 }
 
 #[test]
-fn successor_gets_the_batches_of_a_late_turn_once_and_only_on_a_slow_network() {
-    for (round_trip, is_standby_expected) in [(PROMPT_REPLY, false), (INTERVAL, true)] {
+fn successor_gets_the_batches_of_a_late_turn_once_and_a_backlog_only_on_a_slow_network() {
+    for (round_trip, payload_bytes, is_standby_expected) in
+        [(PROMPT_REPLY, 1 << 10, true), (PROMPT_REPLY, 600 << 10, false), (INTERVAL, 600 << 10, true)]
+    {
         let mut fixture = Fixture::start_active();
         fixture.producer.set_round_trip(round_trip);
         let successor = Peer::Validator(fixture.producer.light_client.compute_successor().unwrap());
-        let header = fixture.send_requests(&[1]);
+        fixture.send_payload(payload_bytes);
+        let [(_, header)] = list_sent_batches(fixture.poll_output()).try_into().unwrap();
         let copies = vec![(vec![successor], header)];
 
-        fixture.now.elapsed += 3 * INTERVAL;
+        fixture.now.elapsed += INTERVAL * 34 / 10;
         let early_batches = list_sent_batches(fixture.poll_output());
         (0..3).for_each(|sender| fixture.deliver_timeout(sender));
         let handover_batches = list_sent_batches(fixture.poll_output());
@@ -454,7 +466,7 @@ fn successor_gets_the_batches_of_a_late_turn_once_and_only_on_a_slow_network() {
         assert_eq!(fixture.get_attempt(), 1);
         let expected = if is_standby_expected { (copies, Vec::new()) } else { (Vec::new(), copies) };
         assert_eq!((early_batches, handover_copies), expected);
-        assert_eq!(next_standby_copies.len(), usize::from(is_standby_expected));
+        assert_eq!(next_standby_copies.len(), usize::from(round_trip == INTERVAL));
     }
 }
 
