@@ -40,6 +40,11 @@ The table has the mean times from the certificate, for 13 to 15 successors of `s
 
 In the second row the proposal overtook the certificate for up to 45 followers, each of which then did a pairing check.
 
+## A predecessor's commit
+
+A slow or outgoing leader often reports one more commit just after its turn. That counted as its successor's first commit, which gave the successor `3 T` and slack. About one failed turn in
+seven was of this kind: they took 50 to 109 ms on 4 cores, and one took 611 ms on one core. Such a commit now counts as a certificate, so the successor has `T` from then on, or `2 T` from the next record.
+
 ## Deadlines that stayed
 
 Ten simulated seeds of 20 s each, with `I` = 17 ms, epochs of 32 blocks, and costs lowered to the measured 28 ms per block. Each row has about 185 failed turns.

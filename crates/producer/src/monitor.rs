@@ -212,7 +212,7 @@ impl LeaderMonitor {
 
     /// Whether a block of the current turn has a verified certificate.
     pub fn has_certificate(&self) -> bool {
-        self.turn.as_ref().is_some_and(|turn| turn.deadline.has_certificate())
+        self.turn.as_ref().is_some_and(|turn| turn.certificate_count > 0)
     }
 
     pub fn get_next_deadline(&self) -> Option<Duration> {
@@ -291,15 +291,22 @@ impl LeaderMonitor {
         self.foreign_backlog_bytes = 0;
         self.max_reception_time = Duration::ZERO;
         self.reach_history = ReachHistory::default();
-        let Some(Turn { deadline, reception_start_time, has_probe, .. }) = &mut self.turn else { return };
+        let Some(Turn { view, deadline, reception_start_time, has_probe, .. }) = &mut self.turn else {
+            return;
+        };
         (*reception_start_time, *has_probe) = (None, false);
         let early_time = deadline.compute_due_time(oldest, base_timeout.mul_f64(EARLY_COMMIT_FACTOR));
-        deadline.record_commit(
-            now,
-            oldest,
-            base_timeout,
-            self.base_timeout.compute_local_value(self.round_trip),
-        );
+        if self.certified_rank.view < *view {
+            // A predecessor's late commit earns no slack. The leader may have to propose again, on that block.
+            deadline.record_certificate(now);
+        } else {
+            deadline.record_commit(
+                now,
+                oldest,
+                base_timeout,
+                self.base_timeout.compute_local_value(self.round_trip),
+            );
+        }
         // The next honest leader needs as long to start as this one did.
         let was_start_early = deadline.get_start_timeout() <= base_timeout.mul_f64(EARLY_START_FACTOR);
         let is_early = now <= early_time && was_start_early;

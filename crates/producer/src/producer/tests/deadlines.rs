@@ -124,6 +124,16 @@ fn timeout_certificate_goes_to_the_new_leader_and_then_to_its_followers_in_the_o
 }
 
 #[test]
+fn late_commit_of_a_deposed_leader_gives_its_successor_one_base_timeout_and_no_slack() {
+    let mut fixture = Fixture::start_active();
+    let [header, _] = [(); 2].map(|()| fixture.send_requests(&[1]));
+    fixture.wait_for_next_view(3, PROMPT_REPLY);
+    fixture.now.elapsed += INTERVAL / 2;
+    fixture.commit_batches(vec![header]);
+    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), INTERVAL);
+}
+
+#[test]
 fn first_certificate_of_a_turn_gives_it_a_further_base_timeout_only_if_it_is_valid() {
     let durations = [true, false].map(|is_valid| {
         let mut fixture = Fixture::start_active();
@@ -280,11 +290,11 @@ fn deadline_grows_without_a_bound_after_failed_turns_with_a_certificate() {
     });
 }
 
-/// Each commit is late, and has the certificate of an earlier view. The next batch gets three base timeouts, plus slack.
+/// Each commit is late, and has the certificate of an earlier view. The next batch gets two base timeouts.
 #[test]
 fn deadline_grows_without_a_bound_after_failed_turns_with_a_commit_and_no_certificate() {
     let mut header = None;
-    check_deadline_step(30.0..40.0, |fixture| {
+    check_deadline_step(20.0..30.0, |fixture| {
         let late_header = header.take().unwrap_or_else(|| fixture.send_requests(&[1]));
         fixture.now.elapsed += Duration::from_secs(2);
         fixture.commit_batches(vec![late_header]);
