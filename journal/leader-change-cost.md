@@ -26,7 +26,7 @@ At `I` = 15 ms, the p99 was 165 ms. Failed turns lasted 25 to 48 ms while `T` wa
 
 These two changes together gave a p99 of 67 ms with `mixed` at `I` = 15 ms, and 97 instead of 121 ms with `game` at 20 ms. That is one run each, and the later runs had a quieter host.
 
-## The successor's start
+## The successor's start (built and reverted)
 
 An honest successor proposed 3 to 12 ms after the timeout certificate. It verified three to eight batches and a deferred certificate, while the producer woke 99 followers on the same cores.
 The table has the mean times from the certificate, for 13 to 15 successors of `stall_leader` in each of two runs.
@@ -36,14 +36,21 @@ The table has the mean times from the certificate, for 13 to 15 successors of `s
 | Before | 5.7; 4.0 | 23.8; 17.9 |
 | The successor gets the batches and verifies them while the probe is open | 2.1; 1.7 | 21.1; 15.5 |
 | And the followers get the certificate before the leader | 4.7; 4.0 | 23.3; 15.7 |
-| **Instead, they get it after the leader, in the order of its proposal** | 2.6; 1.8 | 19.3; 13.2 |
+| Instead, they get it after the leader, in the order of its proposal | 2.6; 1.8 | 19.3; 13.2 |
 
 In the second row the proposal overtook the certificate for up to 45 followers, each of which then did a pairing check.
 
-## A predecessor's commit
+The last row is the commit "Prepare the leader's successor while a probe is open". It saves 4.5 ms after each failed turn, which is 2% of the simulated p99. It was reverted because several simulator tests
+pass their bounds by a few percent for their fixed seed, and each variant failed two or three of them, on two different bases. Sweeps of 15 seeds showed about the same distributions with and without it: a median p99 of 696 against 659 ms
+for five producers under `raise_deadlines`, and 452 against 392 ms at the end of a beacon outage on one core. Whether those differences are real was not settled. It is worth another attempt once those tests have a margin.
 
-A slow or outgoing leader often reports one more commit just after its turn. That counted as its successor's first commit, which gave the successor `3 T` and slack. About one failed turn in
-seven was of this kind: they took 50 to 109 ms on 4 cores, and one took 611 ms on one core. Such a commit now counts as a certificate, so the successor has `T` from then on, or `2 T` from the next record.
+## A predecessor's commit (built and reverted)
+
+A slow or outgoing leader often reports one more commit just after its turn. That counts as its successor's first commit, which gives the successor `3 T` and slack. About one failed turn in
+seven is of this kind: they took 50 to 109 ms on 4 cores, and one took 611 ms on one core.
+
+The commit "Give no slack for a predecessor's late commit" counted it as a certificate instead. Two simulator tests then had honest leaders deposed, 4 of 15 with five producers. The probable cause is that an honest
+successor must propose again on the late block, and needs that time. Its gain was not measured.
 
 ## Deadlines that stayed
 
@@ -51,8 +58,8 @@ Ten simulated seeds of 20 s each, with `I` = 17 ms, epochs of 32 blocks, and cos
 
 | Variant | Mean p99 (ms) | Honest leaders deposed |
 |---|---|---|
-| Without the prepared successor | 102 | 4 |
-| **With it** | 100 | 0 |
+| **Without the prepared successor** | 102 | 4 |
+| With it, as in all further rows | 100 | 0 |
 | And probes of up to 15 ms do not raise `T` | 102 | 6 |
 | The same, and the leader gets only half of the probe's time again | 97 | 9 |
 | The probe leaves `0.25 T` before the deadline, not `0.4 T` | 105 | 8 |
@@ -114,6 +121,17 @@ any waste, the backlog needs 80 to 140 s. So longer epochs, or a former leader t
 The real waste was the erasure code: the gateway uploaded all shards, which are five times the payload here and four times with 100 validators. **Between machines it now uploads only the payload**, and the leader
 encodes the rest again. On one machine the copy is cheap, and each leader would pay for the encoder's tables, so nothing changed there at first; [later it did](gateway-game-load.md). The test passes with its load and link unchanged. The two other
 tests of uplinks got slower links, so that their uploads take as long as before. A load near the new capacity meets the same slow drain, which stays a known issue.
+
+## Peaks and pauses
+
+Single runs with `game` on a busy host.
+
+| Case | Result |
+|---|---|
+| 100,000 records/s on 4 cores, while the leader and 10 validators crash and the beacon stalls; 0.4.0 | p99 475 ms, p99.9 579 ms, longest gap 480 ms, and normal 2 s later. The 17 s that an outside client saw did not appear with `bench`. |
+| All validators paused for 0.6 s on one core; with these changes and a prototype of the staggered checks | The seconds' p99 rose to 1.1 s, and was back at 0.3 s within 3 s, in both of two pauses. |
+
+In the peak, the crashed leader was deposed about 190 ms after its last message. Its successor then verified five batches for 90 ms before its first proposal, which the window now limits to 512 KiB.
 
 ## Not built
 

@@ -59,8 +59,6 @@ struct Turn {
     /// The validators that have timed out by themselves.
     timed_out: BTreeSet<ValidatorIndex>,
     reports: ProposalReports,
-    /// Since the start or the last commit.
-    has_probe: bool,
     min_probe_duration: Duration,
     /// When more than `f` validators first reported an arriving message of the leader, since the turn's latest commit.
     reception_start_time: Option<Duration>,
@@ -201,18 +199,13 @@ impl LeaderMonitor {
         })
     }
 
-    /// Whether a probe has left since the turn's start or its last commit.
-    pub fn has_probed_turn(&self) -> bool {
-        self.turn.as_ref().is_some_and(|turn| turn.has_probe)
-    }
-
     pub fn get_turn(&self) -> Option<(View, ValidatorIndex)> {
         self.turn.as_ref().map(|turn| (turn.view, turn.leader))
     }
 
     /// Whether a block of the current turn has a verified certificate.
     pub fn has_certificate(&self) -> bool {
-        self.turn.as_ref().is_some_and(|turn| turn.certificate_count > 0)
+        self.turn.as_ref().is_some_and(|turn| turn.deadline.has_certificate())
     }
 
     pub fn get_next_deadline(&self) -> Option<Duration> {
@@ -268,7 +261,6 @@ impl LeaderMonitor {
             timeouts,
             timed_out: BTreeSet::new(),
             reports: ProposalReports::default(),
-            has_probe: false,
             min_probe_duration: Duration::MAX,
             reception_start_time: None,
             certificate_count: 0,
@@ -291,22 +283,15 @@ impl LeaderMonitor {
         self.foreign_backlog_bytes = 0;
         self.max_reception_time = Duration::ZERO;
         self.reach_history = ReachHistory::default();
-        let Some(Turn { view, deadline, reception_start_time, has_probe, .. }) = &mut self.turn else {
-            return;
-        };
-        (*reception_start_time, *has_probe) = (None, false);
+        let Some(Turn { deadline, reception_start_time, .. }) = &mut self.turn else { return };
+        *reception_start_time = None;
         let early_time = deadline.compute_due_time(oldest, base_timeout.mul_f64(EARLY_COMMIT_FACTOR));
-        if self.certified_rank.view < *view {
-            // A predecessor's late commit earns no slack. The leader may have to propose again, on that block.
-            deadline.record_certificate(now);
-        } else {
-            deadline.record_commit(
-                now,
-                oldest,
-                base_timeout,
-                self.base_timeout.compute_local_value(self.round_trip),
-            );
-        }
+        deadline.record_commit(
+            now,
+            oldest,
+            base_timeout,
+            self.base_timeout.compute_local_value(self.round_trip),
+        );
         // The next honest leader needs as long to start as this one did.
         let was_start_early = deadline.get_start_timeout() <= base_timeout.mul_f64(EARLY_START_FACTOR);
         let is_early = now <= early_time && was_start_early;
@@ -481,7 +466,6 @@ impl LeaderMonitor {
         }
         let is_probe_due = self.compute_probe_time(oldest).is_some_and(|time| time <= now);
         let probe = is_probe_due.then(|| self.build_probe(now, light_client));
-        self.turn.as_mut()?.has_probe |= is_probe_due;
         let reserve_time = self.turn.as_ref()?.timeouts.get_reserve_time().filter(|&time| time > now);
         let times = [self.compute_failure_time(oldest), self.compute_probe_time(oldest), reserve_time];
         self.next_deadline = times.into_iter().flatten().min();

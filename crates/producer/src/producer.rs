@@ -472,10 +472,8 @@ impl<Reply> Producer<Reply> {
             let message =
                 self.monitor.advance_turn(now.elapsed, self.stream.get_oldest(), &mut self.light_client);
             self.follow_leader(now);
-            match message {
-                Some(message @ Message::SyncInfo(_)) => self.broadcast_timeout_certificate(message),
-                Some(probe) => self.broadcast_message(probe),
-                None => {}
+            if let Some(message) = message {
+                self.broadcast_message(message);
             }
             if self.monitor.get_turn() == Some(turn) {
                 return;

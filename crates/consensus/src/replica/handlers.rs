@@ -131,10 +131,8 @@ impl Replica {
         match message {
             Message::Batch(batch) if batch.signed_header.header.producer == producer => {
                 self.pools.batches.insert_batch(chain, batch)?;
-                match &mut self.proposer {
-                    Some(proposer) => proposer.record_batch(producer, now),
-                    // This validator is the standby, and a leader must verify these before it proposes.
-                    None => self.certificates.verify_deferred(&mut self.effects),
+                if let Some(proposer) = &mut self.proposer {
+                    proposer.record_batch(producer, now);
                 }
             }
             Message::EntryPreview { entries, spread_ms, timeout_ms } => {

@@ -113,27 +113,6 @@ fn leader_has_three_base_timeouts_and_its_slack_and_a_new_leader_less() {
 }
 
 #[test]
-fn timeout_certificate_goes_to_the_new_leader_and_then_to_its_followers_in_the_order_of_their_turns() {
-    let mut fixture = Fixture::start_active();
-    (0..3).for_each(|sender| fixture.deliver_timeout(sender));
-    let recipients: Vec<_> =
-        fixture.poll_output().messages.into_iter().flat_map(|it| it.recipients).collect();
-    let chain = fixture.producer.light_client.get_chain();
-    let expected = [1, 2, 3, 4].map(|attempt| chain.compute_leader(View::new(Epoch(0), attempt)).unwrap());
-    assert_eq!(recipients[..4], expected.map(Peer::Validator));
-}
-
-#[test]
-fn late_commit_of_a_deposed_leader_gives_its_successor_one_base_timeout_and_no_slack() {
-    let mut fixture = Fixture::start_active();
-    let [header, _] = [(); 2].map(|()| fixture.send_requests(&[1]));
-    fixture.wait_for_next_view(3, PROMPT_REPLY);
-    fixture.now.elapsed += INTERVAL / 2;
-    fixture.commit_batches(vec![header]);
-    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), INTERVAL);
-}
-
-#[test]
 fn first_certificate_of_a_turn_gives_it_a_further_base_timeout_only_if_it_is_valid() {
     let durations = [true, false].map(|is_valid| {
         let mut fixture = Fixture::start_active();
@@ -290,11 +269,11 @@ fn deadline_grows_without_a_bound_after_failed_turns_with_a_certificate() {
     });
 }
 
-/// Each commit is late, and has the certificate of an earlier view. The next batch gets two base timeouts.
+/// Each commit is late, and has the certificate of an earlier view. The next batch gets three base timeouts, plus slack.
 #[test]
 fn deadline_grows_without_a_bound_after_failed_turns_with_a_commit_and_no_certificate() {
     let mut header = None;
-    check_deadline_step(20.0..30.0, |fixture| {
+    check_deadline_step(30.0..40.0, |fixture| {
         let late_header = header.take().unwrap_or_else(|| fixture.send_requests(&[1]));
         fixture.now.elapsed += Duration::from_secs(2);
         fixture.commit_batches(vec![late_header]);
@@ -378,7 +357,9 @@ fn minute_of_failed_turns_raises_the_deadline_to_many_seconds_if_a_quorum_is_rep
 #[test]
 fn backlog_extends_the_deadline_by_a_base_timeout_per_mebibyte() {
     let mut fixture = Fixture::start_active();
-    fixture.send_payload((4 << 20) + (256 << 10));
+    let sealed = seal_batch(&fixture.committee, &[]).unwrap();
+    let sealed = SealedPayload { payload: vec![0; (4 << 20) + (256 << 10)].into(), ..sealed };
+    fixture.producer.send_batch(fixture.now, fixture.now.elapsed, sealed, Vec::new(), BatchDraws::default());
     assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), INTERVAL * 77 / 10);
 }
 
@@ -455,18 +436,15 @@ fn reply_to_a_probe_that_was_never_sent_earns_the_leader_no_slack() {
 }
 
 #[test]
-fn successor_gets_the_batches_of_a_late_turn_once_and_a_backlog_only_on_a_slow_network() {
-    for (round_trip, payload_bytes, is_standby_expected) in
-        [(PROMPT_REPLY, 1 << 10, true), (PROMPT_REPLY, 600 << 10, false), (INTERVAL, 600 << 10, true)]
-    {
+fn successor_gets_the_batches_of_a_late_turn_once_and_only_on_a_slow_network() {
+    for (round_trip, is_standby_expected) in [(PROMPT_REPLY, false), (INTERVAL, true)] {
         let mut fixture = Fixture::start_active();
         fixture.producer.set_round_trip(round_trip);
         let successor = Peer::Validator(fixture.producer.light_client.compute_successor().unwrap());
-        fixture.send_payload(payload_bytes);
-        let [(_, header)] = list_sent_batches(fixture.poll_output()).try_into().unwrap();
+        let header = fixture.send_requests(&[1]);
         let copies = vec![(vec![successor], header)];
 
-        fixture.now.elapsed += INTERVAL * 34 / 10;
+        fixture.now.elapsed += 3 * INTERVAL;
         let early_batches = list_sent_batches(fixture.poll_output());
         (0..3).for_each(|sender| fixture.deliver_timeout(sender));
         let handover_batches = list_sent_batches(fixture.poll_output());
@@ -476,7 +454,7 @@ fn successor_gets_the_batches_of_a_late_turn_once_and_a_backlog_only_on_a_slow_n
         assert_eq!(fixture.get_attempt(), 1);
         let expected = if is_standby_expected { (copies, Vec::new()) } else { (Vec::new(), copies) };
         assert_eq!((early_batches, handover_copies), expected);
-        assert_eq!(next_standby_copies.len(), usize::from(round_trip == INTERVAL));
+        assert_eq!(next_standby_copies.len(), usize::from(is_standby_expected));
     }
 }
 
