@@ -52,3 +52,6 @@ Alternating runs against `a498dd29` on a quiet machine. They include the changes
 
 That is twice the floor on one core, and three times on four. The distance is in the HTTP thread, which wakes for nearly every request with cold caches, and takes 90 to 115 µs for one that
 takes about 40 µs when warm. Only fewer wake-ups would close it, and they cost latency unless the thread knows when the next batch is sealed.
+
+Other shapes on one core of a busy machine, with one pair of `bench` runs of 10 s each: `draws` went from 0.210 to 0.192 gateway cores, and 400 records/s of 20 kB from 0.135 to 0.120.
+4,000 single writes/s stayed at 0.25. The p99 was 40 to 75 ms higher in each pair, which single runs of that length cannot tell from their hostile turns.

@@ -67,7 +67,9 @@ Serving that backlog takes 3 s even if refusals are free.
 ## What remains
 
 - With small requests, five times the capacity is 17,000 refusals a second, which one core cannot send beside 100 validators. The goodput then falls to the reserve.
-- Connections that open in the first second of such an overload wait up to 8 s, probably because only 64 are accepted per turn of the HTTP thread. A higher limit was not tried.
+- Connections that open in the first second of such an overload wait up to 8 s, because only 64 are accepted per turn of the HTTP thread. In one pair each on a busy machine,
+  a limit of 2,048 lowered the run's p99 from 8.0 to 4.5 s, and from 3.3 to 2.0 s with requests of 200. But the timeouts of the next item then did not end within 12 s, against 8 s, so the limit stays.
+- A burst of 2 s whose clients all retry gains nothing from refusals. Two `bench` processes on one core of a busy machine needed about 10 s to drain it, against 8 s without shedding (one pair).
 - Clients that close their connection after 1 s and retry at once keep one core busy for over 10 s after a pause of 2 s. With a timeout of 0.5 s at 35,000 records/s, the timeouts continued for the 10 s that were observed, before and after these changes.
   Each retry costs an accept and a parse, and a retry of a known key is never refused.
 - Retries without a key, or under a new one, are not recognized.
