@@ -97,8 +97,12 @@ An idle block takes 129 bytes. Leaving out its parent's hash, which can be recom
 
 The noise is as large as the effect, but on the disk sealing probably adds a quarter to the p99 while it lasts. Validators polled in step, so three or four sealed at the same instant; their polls are now random, and that was not measured.
 
+`chaos` at 10,000 records/s with segments of 32 MiB had a p99 of 297 ms, against 325 ms before; in a longer run all 40 wiped validators joined from a checkpoint. With `--readers` as well, the two cores are saturated, and small segments tip that over: 391 ms at the default size,
+at which 45 s seal nothing, and 2.3 and 4.2 s with them. That longer run of 120 s fell to 3 blocks/s and a p99 of 7.8 s, and still passed its audit. In a profile, sealing at 16 times its usual rate had 3.7% of the samples, and zstd for reads of sealed blocks about 2%, besides their allocations.
+
 ## What remains
 
+- A read of one sealed block decompresses and decodes its page of 32. Random lookups in a long log pay that at any segment size.
 - After a start, a gateway builds its filters of `key` and `kind` and looks for pending draws in the whole log. That runs in the background and delays no receipt, but it is linear.
 - The repair of a wiped validator is still linear in the log that is kept.
 - A migration needs room for a second copy of the logs. Without it, the logs stay as they are.
