@@ -44,14 +44,14 @@ impl<Request: PeerRequest> SharedQueue<Request> {
 /// Starts a thread that passes the result of `serve_next` to `responses` for as long as that is open.
 fn start_server<Request: PeerRequest + Send + 'static>(
     name: &str,
-    priority: Option<ThreadPriority>,
+    priority: ThreadPriority,
     responses: mpsc::Sender<(Peer, Message)>,
     mut serve_next: impl FnMut(&SharedQueue<Request>) -> (Peer, Message) + Send + 'static,
 ) -> std::io::Result<Arc<SharedQueue<Request>>> {
     let queue = Arc::new(SharedQueue { requests: Mutex::default(), arrival: Condvar::new() });
     let thread_queue = queue.clone();
     std::thread::Builder::new().name(name.to_owned()).spawn(move || {
-        priority.into_iter().for_each(lower_thread_priority);
+        lower_thread_priority(priority);
         while responses.blocking_send(serve_next(&thread_queue)).is_ok() {}
     })?;
     Ok(queue)
@@ -60,8 +60,7 @@ fn start_server<Request: PeerRequest + Send + 'static>(
 pub(crate) async fn serve_shards(gateway: Arc<Gateway>) -> anyhow::Result<()> {
     let (sender, mut responses) = mpsc::channel(MAX_UNSENT_RESPONSE_COUNT);
     let (log, mut copy_server) = (gateway.log.clone(), CopyServer::default());
-    // It keeps the priority of writes. If it were late, validators would turn to their peers, at many times the cost.
-    let reads = start_server("gateway-copies", None, sender.clone(), move |queue| {
+    let reads = start_server("gateway-copies", ThreadPriority::Read, sender.clone(), move |queue| {
         let request: PayloadRequest = queue.wait_for_request();
         (request.peer, copy_server.build_response(&log, &request))
     })?;
@@ -75,7 +74,7 @@ pub(crate) async fn serve_shards(gateway: Arc<Gateway>) -> anyhow::Result<()> {
         pacer.record_response(Instant::now(), start_time.elapsed(), record_count, queued_count);
         (request.peer, response)
     };
-    let repairs = start_server("gateway-shards", Some(ThreadPriority::Service), sender, serve_repair)?;
+    let repairs = start_server("gateway-shards", ThreadPriority::Service, sender, serve_repair)?;
     gateway.client.set_shard_server(move |request| match request {
         CopyRequest::Shards(request) => repairs.push_request(request),
         CopyRequest::Payload(request) => reads.push_request(request),

@@ -163,7 +163,7 @@ impl ReadState {
         if self.access == BatchAccess::Remote
             && record_count <= MAX_EXCERPT_RECORD_COUNT.min(header.record_count as usize / MIN_EXCERPT_RATIO)
             && self.cache.needs_fetch(slot)
-            && let Some(records) = self.source.load_excerpt(*height, *batch_index, header, indexes).await
+            && let Some(records) = self.source.load_excerpt(*height, *batch_index, header, indexes).await?
         {
             return Ok(Arc::new(LoadedBatch::new(*height, position.max(positions.start), Arc::new(records))));
         }

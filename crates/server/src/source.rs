@@ -30,8 +30,8 @@ pub trait LogSource: History + Send + Sync + 'static {
         _batch_index: usize,
         _header: &'a BatchHeader,
         _indexes: Range<usize>,
-    ) -> BoxFuture<'a, Option<DecodedBatch>> {
-        Box::pin(std::future::ready(None))
+    ) -> BoxFuture<'a, Result<Option<DecodedBatch>, Problem>> {
+        Box::pin(std::future::ready(Ok(None)))
     }
 
     /// Whether `load_batch` needs no other node for this batch.

@@ -3,23 +3,40 @@
 //! That takes one request, whereas shards take one to a quarter of the validators.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use wildgate_types::{Blob, Height, Message, ProducerId};
 
 use crate::RequestTransport;
-use crate::producer_requests::ProducerRequests;
+use crate::producer_requests::{EXTENDED_TIMEOUT, ProducerRequests};
 
 /// The gateway that copies the payloads of all writers.
 const FIRST_GATEWAY: ProducerId = ProducerId(0);
 
+/// A gateway is running, but has not answered. A fetch of shards would add many times the load, so the read must fail.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("gateway {0} is overloaded, and has not sent the records within {EXTENDED_TIMEOUT:?}")]
+pub struct GatewayOverload(ProducerId);
+
 pub struct CopyFetcher {
     requests: ProducerRequests<Blob>,
-    gateway_count: u16,
+    /// By gateway: the messages that this validator has received from it.
+    message_counts: Vec<AtomicU64>,
 }
 
 impl CopyFetcher {
     pub fn new(transport: impl RequestTransport, gateway_count: u16) -> Self {
-        Self { requests: ProducerRequests::new(transport), gateway_count }
+        Self {
+            requests: ProducerRequests::new(transport),
+            message_counts: (0..gateway_count).map(|_| AtomicU64::new(0)).collect(),
+        }
+    }
+
+    /// Call it for each message from a producer. It shows that a late gateway is running.
+    pub fn record_message(&self, sender: ProducerId) {
+        if let Some(count) = self.message_counts.get(sender.to_usize()) {
+            count.fetch_add(1, Ordering::Relaxed);
+        }
     }
 
     /// Never blocks. Drops a response that is not awaited.
@@ -35,25 +52,29 @@ impl CopyFetcher {
         (height, batch_index): (Height, u32),
         excerpt: Option<Range<u32>>,
         verify: impl Fn(Blob) -> Verification,
-    ) -> Option<T> {
+    ) -> Result<Option<T>, GatewayOverload> {
         let mut producers = vec![writer, FIRST_GATEWAY];
         producers.dedup();
-        producers.retain(|producer| producer.0 < self.gateway_count);
+        producers.retain(|producer| producer.to_usize() < self.message_counts.len());
         for producer in producers.into_iter().filter(|&producer| self.requests.is_candidate(producer)) {
             let excerpt = excerpt.clone();
             let build_request =
                 |request_id| Message::PayloadRequest { request_id, height, batch_index, excerpt };
-            let verified = match self.requests.send_request(producer, build_request).await {
+            let read_count = || self.message_counts[producer.to_usize()].load(Ordering::Relaxed);
+            let initial_count = read_count();
+            let is_running = || read_count() > initial_count;
+            let verified = match self.requests.send_request(producer, build_request, is_running).await {
                 Some(payload) if payload.is_empty() => continue,
                 Some(payload) => verify(payload).await,
+                None if is_running() => return Err(GatewayOverload(producer)),
                 None => None,
             };
             match verified {
-                Some(_) => return verified,
+                Some(_) => return Ok(verified),
                 None => self.requests.exclude_producer(producer),
             }
         }
-        None
+        Ok(None)
     }
 }
 
@@ -99,7 +120,7 @@ mod tests {
         let fetch_twice = async {
             for _ in 0..2 {
                 let verify = async |payload: Blob| (&payload[..] == b"valid").then_some(());
-                fetcher.fetch_copy(WRITER, (Height(1), 0), None, verify).await.unwrap();
+                fetcher.fetch_copy(WRITER, (Height(1), 0), None, verify).await.unwrap().unwrap();
             }
         };
         tokio::select! {
@@ -114,6 +135,25 @@ mod tests {
         assert_eq!(list_asked_producers(4, Some(b"")).await, [WRITER, FIRST_GATEWAY, WRITER, FIRST_GATEWAY]);
         for answer in [Some(&b"forged"[..]), None] {
             assert_eq!(list_asked_producers(4, answer).await, [WRITER, FIRST_GATEWAY, FIRST_GATEWAY]);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn late_gateway_is_awaited_longer_if_it_sends_other_messages() {
+        for (is_running, delay_s, expected) in
+            [(false, 5, Ok(None)), (true, 5, Ok(Some(()))), (true, 20, Err(GatewayOverload(FIRST_GATEWAY)))]
+        {
+            let (sender, _requests) = mpsc::unbounded_channel();
+            let fetcher = CopyFetcher::new(MockTransport(sender), 1);
+            let answer_late = async {
+                if is_running {
+                    fetcher.record_message(FIRST_GATEWAY);
+                }
+                tokio::time::sleep(std::time::Duration::from_secs(delay_s)).await;
+                fetcher.handle_response(FIRST_GATEWAY, 1, b"valid".to_vec().into());
+            };
+            let fetch = fetcher.fetch_copy(FIRST_GATEWAY, (Height(1), 0), None, async |_| Some(()));
+            assert_eq!(tokio::join!(fetch, answer_late).0, expected);
         }
     }
 

@@ -28,7 +28,7 @@ use wildgate_types::{
 };
 
 use self::collector::ShardCollector;
-pub use self::copies::CopyFetcher;
+pub use self::copies::{CopyFetcher, GatewayOverload};
 pub use self::own_shards::{OwnShardFetcher, OwnShards};
 use self::ranking::{Outcome, PeerRanking};
 pub use self::serving::{CopyRequest, PayloadRequest, PeerRequest, RequestQueue, ShardRequest};

@@ -61,7 +61,7 @@ impl OwnShardFetcher {
             }
             let heights = group.unavailable.iter().map(Block::get_height).collect();
             let build_request = |request_id| Message::ShardRequest { request_id, heights };
-            let response = self.requests.send_request(producer, build_request).await;
+            let response = self.requests.send_request(producer, build_request, || false).await;
             if !response.is_some_and(|response| self.insert_shards(&mut group, response)) {
                 self.requests.exclude_producer(producer);
             }

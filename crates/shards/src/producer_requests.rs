@@ -14,6 +14,8 @@ use crate::RequestTransport;
 pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// Starts when the timeout is noticed. A validator that was paused has not read its sockets by then.
 pub(crate) const GRACE_PERIOD: Duration = Duration::from_millis(500);
+/// For a producer that is known to be running.
+pub(crate) const EXTENDED_TIMEOUT: Duration = Duration::from_secs(10);
 const EXCLUSION_DURATION: Duration = Duration::from_secs(8);
 
 struct RequestState<Response> {
@@ -54,10 +56,12 @@ impl<Response> ProducerRequests<Response> {
     }
 
     /// `build_request` gets the request id. Returns `None` after a timeout at which no message from `producer` is arriving.
+    /// That is `EXTENDED_TIMEOUT` if `is_running`.
     pub async fn send_request(
         &self,
         producer: ProducerId,
         build_request: impl FnOnce(u64) -> Message,
+        is_running: impl Fn() -> bool,
     ) -> Option<Response> {
         let (channel, mut response) = oneshot::channel();
         let request_id = {
@@ -69,11 +73,15 @@ impl<Response> ProducerRequests<Response> {
             request_id
         };
         self.transport.send_request(Peer::Producer(producer), &build_request(request_id));
+        let start_time = Instant::now();
         loop {
             match timeout(RESPONSE_TIMEOUT, &mut response).await {
                 Ok(result) => return result.ok(),
                 Err(_) if self.transport.is_receiving(Peer::Producer(producer)) => {}
-                Err(_) => return timeout(GRACE_PERIOD, response).await.ok()?.ok(),
+                Err(_) => match timeout(GRACE_PERIOD, &mut response).await {
+                    Err(_) if is_running() && start_time.elapsed() < EXTENDED_TIMEOUT => {}
+                    result => return result.ok()?.ok(),
+                },
             }
         }
     }

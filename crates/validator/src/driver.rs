@@ -257,6 +257,9 @@ impl Driver {
     }
 
     fn handle_transport_event(&mut self, event: TransportEvent) -> anyhow::Result<()> {
+        if let TransportEvent::Message(Peer::Producer(sender), _) = event {
+            self.validator.copy_fetcher.record_message(sender);
+        }
         let input = match event {
             TransportEvent::Message(peer, Message::ShardRequest { request_id, heights }) => {
                 self.shard_requests.push_request(ShardRequest { peer, request_id, heights });

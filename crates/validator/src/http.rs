@@ -10,6 +10,7 @@ use axum::http::Uri;
 use axum::middleware::map_request_with_state;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use futures::TryFutureExt;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use wildgate_api::Problem;
@@ -18,6 +19,7 @@ use wildgate_payload::{DecodedBatch, decode_batch, decode_copy, decode_excerpt};
 use wildgate_server::{
     LogSource, ReadLimits, ResponseEditor, build_read_router, serve_http, trace_app_reads,
 };
+use wildgate_shards::GatewayOverload;
 use wildgate_types::{BatchHeader, Blob, Block, CommitProof, Height, History};
 
 use crate::Validator;
@@ -95,7 +97,7 @@ impl ShardSource {
         &self,
         (height, batch_index): BatchKey,
         header: &BatchHeader,
-    ) -> Option<DecodedBatch> {
+    ) -> Result<Option<DecodedBatch>, GatewayOverload> {
         let verify = |payload: Blob| {
             let header = header.clone();
             run_computation(payload.len(), move || decode_copy(&header, &payload))
@@ -141,7 +143,7 @@ impl LogSource for ShardSource {
     ) -> BoxFuture<'a, Result<Arc<DecodedBatch>, Problem>> {
         Box::pin(async move {
             let key = (height, batch_index);
-            Ok(Arc::new(match self.fetch_copy(key, header).await {
+            Ok(Arc::new(match self.fetch_copy(key, header).await.map_err(Problem::create_unavailable)? {
                 Some(batch) => batch,
                 None => self.fetch_shards(key, header.clone()).await?,
             }))
@@ -154,11 +156,15 @@ impl LogSource for ShardSource {
         batch_index: usize,
         header: &'a BatchHeader,
         indexes: Range<usize>,
-    ) -> BoxFuture<'a, Option<DecodedBatch>> {
+    ) -> BoxFuture<'a, Result<Option<DecodedBatch>, Problem>> {
         let excerpt = Some(indexes.start as u32..indexes.end as u32);
         let verify = move |bytes: Blob| std::future::ready(decode_excerpt(header, indexes.clone(), &bytes));
         let copy_fetcher = &self.validator.copy_fetcher;
-        Box::pin(copy_fetcher.fetch_copy(header.producer, (height, batch_index as u32), excerpt, verify))
+        Box::pin(
+            copy_fetcher
+                .fetch_copy(header.producer, (height, batch_index as u32), excerpt, verify)
+                .map_err(Problem::create_unavailable),
+        )
     }
 
     fn list_counters(&self) -> BTreeMap<String, u64> {
