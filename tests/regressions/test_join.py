@@ -157,6 +157,48 @@ def test_detached_network_stops_resumes_and_is_restored_from_a_snapshot(stack, t
     assert run.finish_run()["verdict"] == "passed"
 
 
+def test_join_keeps_the_logs_of_a_machine_without_its_history(stack, tmp_path, fleet):
+    directory, machine_directory = tmp_path / "network", fleet.get_machine_directory(0)
+    stack.callback(Network(directory).stop_nodes)
+    machines = fleet.join_machines(2)
+    network = fleet.start_launch("up", 2, "--detach", "--validators", 4, "--data-dir", directory).read_network()
+    network.save_values([0])
+    network.assert_command("down")
+    require_setup([machine.wait_for_exit() for machine in machines] == [0, 0], "a machine has failed")
+    (machine_directory / "history.json").unlink()
+    logs = {path: path.read_bytes() for path in machine_directory.glob("validators/*/chain.log")}
+    require_setup(logs, "the machine has no validator")
+
+    fleet.start_launch("run", 2, "--validators", 4)
+    machine, _ = fleet.join_machine(0), fleet.join_machine(1, directory_index=11)
+    wait_until(lambda: machine.process.poll() is not None or "has started" in machine.read_errors(), 60)
+    assert {path: path.read_bytes() for path in logs if path.exists()} == logs
+    assert_failure(machine, "holds the data of another network")
+
+
+def test_join_keeps_a_network_beside_the_join_file_of_an_earlier_one(stack, fleet):
+    run, _, machines = start_run(fleet, machine_count=2)
+    directory = fleet.get_machine_directory(0)
+    join_text = (directory / "join.json").read_text()
+    run.finish_run()
+    require_setup([machine.wait_for_exit() for machine in machines] == [0, 0], "a machine has failed")
+    # As after a kill just before the last step of the removal.
+    (directory / "join.json").write_text(join_text)
+    network = Network(directory)
+    stack.callback(network.stop_nodes)
+    network.start_nodes("--validators", 4)
+    network.save_values([0])
+    network.assert_command("down")
+
+    fleet.start_launch("run", 2, "--validators", 4)
+    machine, _ = fleet.join_machines(2)
+    wait_until(lambda: machine.process.poll() is not None or "has started" in machine.read_errors(), 60)
+    assert machine.process.poll() == 1, machine.read_errors()
+    assert_failure(machine, "a new network would replace it")
+    network.assert_launch()
+    assert network.read_values() == [0]
+
+
 def test_wrong_token_and_missing_machine_are_named(tmp_path, fleet):
     launch = fleet.start_launch("up", 3, "--validators", 4, "--join-timeout", "5s", "--data-dir", tmp_path / "network")
     machine = fleet.join_machine(0)

@@ -7,7 +7,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
+use wildgate_control::NetworkDescriptor;
+use wildgate_control::addresses::derive_instance_id;
 use wildgate_control::lock::wait_for_killed_processes;
+use wildgate_control::settings::Settings;
 use wildgate_node::data_dir::{
     DataDir, FORMAT_VERSION, PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directories, is_present,
     list_directory, read_versioned_json, remove_directory, remove_empty_directory, remove_file,
@@ -81,7 +84,19 @@ impl MachineDirectory {
                 self.data_dir.get_path().display()
             )
         })?;
-        if self.owner.is_none() { self.data_dir.check_unused() } else { Ok(()) }
+        if self.has_own_files()? { Ok(()) } else { self.data_dir.check_unused() }
+    }
+
+    /// No other command removes `join.json`, so it can outlast its network, and then describes none of the files.
+    fn has_own_files(&self) -> Result<bool> {
+        let Some(owner) = &self.owner else { return Ok(false) };
+        if !is_present(&self.data_dir.get_history_path())? {
+            return Ok(true);
+        }
+        let settings: Settings = read_versioned_json(&self.data_dir.get_settings_path())?;
+        let network_id = self.data_dir.read_genesis()?.compute_network_id();
+        let derive_id = || derive_instance_id(network_id, 0, settings.copy_id);
+        Ok(settings.instance_id.clone().unwrap_or_else(derive_id) == owner.instance_id)
     }
 
     pub fn is_temporary(&self) -> bool {
@@ -90,7 +105,9 @@ impl MachineDirectory {
 
     /// Whether `host` has run here in the network `instance_id`. Fails if a share would replace data that must be kept.
     pub fn has_share(&self, instance_id: Option<&str>, host: &str) -> Result<bool> {
-        let has_run = is_present(&self.data_dir.get_history_path())?;
+        // A share has no descriptor, so that shows a launch even if the history has been deleted.
+        let has_run = is_present(&self.data_dir.get_history_path())?
+            || (!self.is_temporary() && NetworkDescriptor::read_from(self.data_dir.get_path()).is_ok());
         let Some(owner) = self.owner.as_ref().filter(|_| has_run) else { return Ok(false) };
         let (is_same_network, directory) =
             (Some(&*owner.instance_id) == instance_id, self.data_dir.get_path().display());
