@@ -16,6 +16,7 @@ use wildgate_types::{FormatVersion, ProducerId, Round};
 use crate::identity::{RequestIdentity, ShortHash};
 use crate::lease::WriteRouter;
 use crate::load_shedder::LoadShedder;
+use crate::retention::KeyDeadline;
 use crate::write_table::{Admission, NewWrite, WriteTable, convert_write_error, create_overload};
 
 /// The longest wait of a draw for the entry of its round, in format version 1.
@@ -34,6 +35,7 @@ pub(crate) struct ParsedWrite {
     pub origin: ProducerId,
     /// Another gateway holds the write lease, and has answered that the key is queued or saved.
     pub is_known_to_holder: bool,
+    pub key_deadline: KeyDeadline,
 }
 
 impl ParsedWrite {
@@ -55,6 +57,7 @@ impl ParsedWrite {
             allow_late,
             origin,
             is_known_to_holder: false,
+            key_deadline: KeyDeadline::default(),
         }
     }
 
@@ -224,7 +227,7 @@ impl WriteAdmitter {
     /// `admit_write` without forwarding.
     pub fn admit_local_write(&self, write: ParsedWrite) -> Result<Admission, Problem> {
         let missing_round = self.list_missing_rounds(&write).pop_first();
-        let ParsedWrite { request, identity, allow_late, origin, .. } = write;
+        let ParsedWrite { request, identity, allow_late, origin, key_deadline, .. } = write;
         let mut draw_rounds: Vec<_> = request.records.iter().filter_map(Record::get_draw_round).collect();
         draw_rounds.dedup();
         let (mut unqueued, has_draw) = (Some(request), !draw_rounds.is_empty());
@@ -232,6 +235,7 @@ impl WriteAdmitter {
         let admission = self.table.admit_write(NewWrite { identity, draw_rounds, origin }, |lease_generation| {
             // Under the table's lock, which the indexer takes between making the gateway unready and ready.
             self.chain_index.read_readiness().check_ready()?;
+            key_deadline.check_time()?;
             if let Some(round) = missing_round {
                 return Err(Problem::create_unavailable(format!(
                     "field `draw.round` is {round}, which is due but not committed yet; a network of format \

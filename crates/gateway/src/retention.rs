@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::HeaderMap;
+use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::sync::watch;
 use wildgate_api::{Problem, ProblemCode};
 use wildgate_node::NodeFaults;
-use wildgate_server::{ChainIndex, RetainedLog};
+use wildgate_node::tracer::get_monotonic_time_us;
+use wildgate_server::{ChainIndex, RetainedLog, measure_arrival};
 use wildgate_storage::LogReader;
-use wildgate_types::{Height, History};
+use wildgate_types::{Height, History, Retention};
 
 use crate::local_log::LocalLog;
 
@@ -52,6 +54,33 @@ pub(crate) async fn follow_retention(
             return;
         }
         update_retained(&index, &log, &faults);
+    }
+}
+
+/// Until this time, the index has the key of any earlier attempt within the retry window. It is in microseconds of the
+/// monotonic clock, which all gateways share, because `retain` needs a single machine. The default never passes.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct KeyDeadline(Option<u64>);
+
+impl KeyDeadline {
+    /// Call it in the request's handler, after reading the body. It counts the wait in the socket of a paused gateway.
+    pub fn compute_for_request(index: &ChainIndex) -> Self {
+        let window_s = index.read_retained().retention.retry_window_s;
+        Self(window_s.map(|window_s| {
+            let margin = Retention::compute_retry_margin(Duration::from_secs(window_s.into()));
+            let start_us = get_monotonic_time_us() + margin.as_micros() as u64;
+            start_us.saturating_sub(measure_arrival(false).start().elapsed().as_micros() as u64)
+        }))
+    }
+
+    /// Call it after a lookup has not found the key.
+    pub fn check_time(self) -> Result<(), Problem> {
+        match self.0 {
+            Some(time_us) if get_monotonic_time_us() > time_us => Err(Problem::create_unavailable(
+                "this attempt has waited in the gateway for over a quarter of retry_window_s, so its key may have expired",
+            )),
+            _ => Ok(()),
+        }
     }
 }
 

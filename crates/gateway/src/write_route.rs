@@ -22,6 +22,7 @@ use wildgate_types::limits::MAX_REQUEST_BYTES;
 
 use crate::admission::ParsedWrite;
 use crate::request_faults::{AttemptFaults, LossWindow};
+use crate::retention::KeyDeadline;
 use crate::state::Gateway;
 use crate::write_table::{
     Admission, SavedWrite, create_overload, create_unknown_outcome, implies_unsaved_key,
@@ -118,7 +119,9 @@ async fn receive_write(gateway: &Gateway, parts: &Parts, body: Body) -> Result<R
         let parse_write = move || (writes.parse_write(key.as_deref(), allow_late, &body), reservation);
         tokio::task::spawn_blocking(parse_write).await.expect("the runtime outlives its requests")
     };
-    Ok(ReceivedWrite { write: write?, body, _reservation })
+    let key_deadline =
+        key.map(|_| KeyDeadline::compute_for_request(&gateway.chain_index)).unwrap_or_default();
+    Ok(ReceivedWrite { write: ParsedWrite { key_deadline, ..write? }, body, _reservation })
 }
 
 // Rare steps are boxed here and below, because every connection reserves space for the future of `post_records`.

@@ -1,6 +1,7 @@
 //! What nodes exchange to start from a checkpoint, and to restore the blocks below it.
 
 use std::io;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -88,6 +89,13 @@ pub struct Retention {
     pub retry_window_s: Option<u32>,
     /// The size at which a gateway starts the next file of idempotency keys, so that old ones can be removed.
     pub key_file_bytes: Option<u64>,
+}
+
+impl Retention {
+    /// The longest wait of a keyed write in the gateways. Shards and keys outlast `retry_window` by this.
+    pub fn compute_retry_margin(retry_window: Duration) -> Duration {
+        (retry_window / 4).max(Duration::from_secs(1))
+    }
 }
 
 /// A draw whose shards are removed, and which has not been ready for one retry window. The gateways answer for it from this copy.

@@ -22,6 +22,7 @@ use wildgate_types::{Height, ProducerId};
 
 use crate::admission::{ParsedWrite, WriteAdmitter};
 use crate::identity::ShortHash;
+use crate::retention::KeyDeadline;
 use crate::write_table::{Admission, SavedWrite, implies_unsaved_key};
 
 pub(super) const STATUS_PATH: &str = "/internal/lease";
@@ -53,6 +54,7 @@ pub(super) struct ForwardedWrite {
     pub mode: ForwardMode,
     pub idempotency_key: Option<String>,
     pub records: Vec<Vec<u8>>,
+    pub key_deadline: KeyDeadline,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -149,12 +151,13 @@ fn parse_batch(body: &[u8]) -> Result<Vec<(ForwardMode, ParsedWrite)>, Problem> 
         |error: String| Problem::new(StatusCode::BAD_REQUEST, format!("invalid forwarded write: {error}"));
     let ForwardedBatch { origin, writes } =
         borsh::from_slice(body).map_err(|error| refuse_batch(error.to_string()))?;
-    let parse_write = |ForwardedWrite { mode, idempotency_key, records }| {
+    let parse_write = |ForwardedWrite { mode, idempotency_key, records, key_deadline }| {
         let records: Result<_, _> = records.iter().map(|text| Record::parse_json(text)).collect();
         let records = records.map_err(|error| refuse_batch(error.to_string()))?;
         let key_hash = idempotency_key.as_deref().map(ShortHash::hash_key);
         let allow_late = mode == ForwardMode::Save { allow_late: true };
-        Ok((mode, ParsedWrite::new(idempotency_key, key_hash, records, allow_late, origin)))
+        let write = ParsedWrite::new(idempotency_key, key_hash, records, allow_late, origin);
+        Ok((mode, ParsedWrite { key_deadline, ..write }))
     };
     writes.into_iter().map(parse_write).collect()
 }

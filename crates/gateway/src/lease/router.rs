@@ -17,6 +17,7 @@ use wildgate_types::ProducerId;
 use super::forwarded_writes::{ForwardMode, ForwardOutcome, ForwardedWrite};
 use super::holder_link::{HolderLink, build_gateway_client};
 use crate::admission::{ParsedWrite, WriteAdmitter};
+use crate::retention::KeyDeadline;
 use crate::write_table::{
     Admission, SavedWrite, convert_write_error, create_overload, create_unknown_outcome,
 };
@@ -159,6 +160,7 @@ impl WriteRouter {
                     mode: ForwardMode::LookUp,
                     idempotency_key: Some(key.to_owned()),
                     records: Vec::new(),
+                    key_deadline: KeyDeadline::default(),
                 };
                 match link.forward_write(write, permit.clone()).await {
                     None | Some(ForwardOutcome::Failed(_)) => tokio::time::sleep(RETRY_DELAY).await,
@@ -264,6 +266,7 @@ async fn finish_local_attempt(admitter: &WriteAdmitter, attempt: LocalAttempt) -
 
 async fn run_attempt(admitter: &WriteAdmitter, write: &ParsedWrite) -> Result<AttemptResult, Problem> {
     let router = admitter.router.as_ref().expect("only a router defers a write");
+    write.key_deadline.check_time()?;
     let (permit, demand) = (router.reserve_bytes(write.request.count_bytes())?, router.add_demand());
     let link = if write.needs_lease() { router.wait_for_link(admitter).await } else { None };
     let Some(link) = link else {
@@ -281,6 +284,7 @@ async fn run_attempt(admitter: &WriteAdmitter, write: &ParsedWrite) -> Result<At
         },
         idempotency_key: write.request.idempotency_key.clone(),
         records: write.request.records.iter().map(|record| record.as_bytes().to_vec()).collect(),
+        key_deadline: write.key_deadline,
     };
     let outcome = link.forward_write(forwarded, permit).await;
     drop(demand);

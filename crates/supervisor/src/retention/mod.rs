@@ -40,8 +40,6 @@ const HEADROOM_DIVISOR: u64 = 4;
 /// An audit holds its blocks and keys in memory, and frees nothing until it ends.
 const AUDIT_STEP_DIVISOR: u64 = 8;
 const KEY_FILE_DIVISOR: u64 = 16;
-/// Shards stay for this multiple of the retry window, because a retry may wait in a gateway.
-const WINDOW_FACTOR: f64 = 1.25;
 
 /// What the directives and the network's state show of `retention/`.
 #[derive(Default)]
@@ -197,7 +195,8 @@ impl Remover<'_> {
             .max()
             .unwrap_or_default();
         let now = Instant::now();
-        let min_age = self.supervisor.get_settings().scenario.get_retry_window().mul_f64(WINDOW_FACTOR);
+        let window = self.supervisor.get_settings().scenario.get_retry_window();
+        let min_age = window + Retention::compute_retry_margin(window);
         advance_ages(
             &mut self.index.height_ages,
             now - std::mem::replace(&mut self.age_time, now),
