@@ -84,6 +84,9 @@ pub struct HeightAge {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RetentionIndex {
     format_version: u32,
+    /// The `Settings::copy_id` of the network that has written it.
+    #[serde(default)]
+    pub copy_id: u32,
     /// The last heights of the stored prefixes: ascending, and at least one. Height 0 has no file.
     pub prefix_heights: Vec<Height>,
     /// The oldest first.
@@ -92,7 +95,12 @@ pub struct RetentionIndex {
 
 impl Default for RetentionIndex {
     fn default() -> Self {
-        Self { format_version: FORMAT_VERSION, prefix_heights: vec![Height(0)], height_ages: Vec::new() }
+        Self {
+            format_version: FORMAT_VERSION,
+            copy_id: 0,
+            prefix_heights: vec![Height(0)],
+            height_ages: Vec::new(),
+        }
     }
 }
 

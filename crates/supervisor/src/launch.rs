@@ -179,7 +179,7 @@ async fn prepare_supervisor(
     }
     record_launch(data_dir, &addresses.settings, &mut history)?;
     let address_book = addresses.create_descriptor(&plan.lasting).build_address_book();
-    retention::create_index(data_dir, &addresses.settings.scenario)?;
+    retention::create_index(data_dir, &addresses.settings)?;
     let state = State {
         retention: retention::RetentionFloors::read_from(data_dir, &addresses.settings.scenario)?,
         replica: Replica::open_replica(data_dir, &addresses.settings, &history)?,

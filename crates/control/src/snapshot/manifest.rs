@@ -168,13 +168,14 @@ impl SnapshotManifest {
         self.audited_prefixes.iter().map(|prefix| prefix.as_ref().map_or(Height(0), |prefix| prefix.height))
     }
 
-    pub(super) fn write_prefixes(&self, data_dir: &DataDir) -> Result<()> {
+    pub(super) fn write_prefixes(&self, data_dir: &DataDir, copy_id: u32) -> Result<()> {
         if self.audited_prefixes.is_empty() {
             return Ok(());
         }
         RetentionIndex::create_directory(data_dir)?;
         self.audited_prefixes.iter().flatten().try_for_each(|prefix| prefix.write_to(data_dir))?;
         let mut index = RetentionIndex::default();
+        index.copy_id = copy_id;
         index.prefix_heights = self.list_prefix_heights().collect();
         index.write_to(data_dir)
     }

@@ -70,7 +70,7 @@ pub fn create_restored_network<T>(
     let write_files = || {
         settings.write_static_files(target, &manifest.genesis, &manifest.keys)?;
         manifest.write_node_files(&|node| target.get_node_dir(node))?;
-        manifest.write_prefixes(target)?;
+        manifest.write_prefixes(target, settings.copy_id)?;
         let result = write_logs()?;
         history.write_to(target)?;
         fs::rename(target.get_pending_settings_path(), target.get_settings_path())

@@ -9,13 +9,14 @@ use std::os::unix::process::CommandExt as _;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use tokio::process::Command;
 use tokio::task::spawn_blocking;
 use wildgate_control::Scenario;
 use wildgate_control::retention::{
     AUDIT_PREFIX_COMMAND, AuditedPrefix, PrefixRequest, RetentionIndex, RetentionState,
 };
+use wildgate_control::settings::Settings;
 use wildgate_node::data_dir::DataDir;
 use wildgate_node::disk_space::measure_directory;
 use wildgate_node::ownership::execute_as_root;
@@ -124,12 +125,23 @@ impl Supervisor {
 }
 
 /// Gives a backup an index, which then replaces a later one when the backup is restored over the directory.
-pub(crate) fn create_index(data_dir: &DataDir, scenario: &Scenario) -> Result<()> {
+/// A backup without `retain` has none, so this refuses the floors that another network has left.
+pub(crate) fn create_index(data_dir: &DataDir, settings: &Settings) -> Result<()> {
+    let (mut index, Settings { scenario, copy_id, .. }) = (RetentionIndex::read_from(data_dir)?, settings);
+    // Without `retain`, only `--from` can have given a network floors.
+    let is_own = index.copy_id == *copy_id && (scenario.retain.is_some() || *copy_id != 0);
+    ensure!(
+        is_own || index.get_audited_height() == Height(0),
+        "{} is that of another network, as after a restore over its files, and would remove records; empty the \
+         directory and restore the backup again",
+        data_dir.get_retention_dir().display()
+    );
     if scenario.retain.is_none() {
         return Ok(());
     }
     RetentionIndex::create_directory(data_dir)?;
-    RetentionIndex::read_from(data_dir)?.write_to(data_dir)
+    index.copy_id = *copy_id;
+    index.write_to(data_dir)
 }
 
 fn list_files(data_dir: &DataDir, scenario: &Scenario) -> NetworkFiles {

@@ -1,8 +1,9 @@
-"""An attempt that waits in a paused gateway can outlast the retry window of `retain`."""
+"""`retain` saves no key twice after a pause, and removes nothing from another network."""
 
 import http.client
 import json
 import os
+import shutil
 import signal
 from contextlib import closing
 from urllib.parse import urlsplit
@@ -41,3 +42,21 @@ def test_attempt_in_a_paused_gateway_is_not_saved_after_its_key_has_expired(stac
     assert response.status == 503, f"the key was saved at position {position}, and the attempt got {body}"
     assert "retry_window_s" in body["detail"]
     assert network.retry_write(index=1).status == 200
+
+
+def test_backup_without_retain_keeps_its_history_if_restored_over_a_copy_with_it(start_network, create_network):
+    backup, copy = start_network('data_shards = 2\n[tuning]\nsegment_size = "256KiB"\n'), create_network("copy")
+    values = [os.urandom(24 << 10).hex() for _ in range(200)]
+    backup.save_values(values)
+    backup.assert_command("down")
+    copy.start_nodes("--from", backup.directory, *copy.write_scenario('retain = "20MiB"\nretry_window = "1s"\n'))
+    require_setup(wait_until(lambda: copy.get_state()["retention"]["first_shard_position"], 120), "no removal")
+    copy.assert_command("down")
+    shutil.copytree(backup.directory, copy.directory, dirs_exist_ok=True)
+
+    result = copy.launch_nodes()
+    assert result.returncode == 1, f"the log starts at {copy.get_status(role='validators').get('first_position')}"
+    assert "retention is that of another network" in result.stderr
+    shutil.rmtree(copy.directory / "retention")
+    copy.assert_launch()
+    assert copy.read_values() == values
