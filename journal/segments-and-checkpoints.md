@@ -100,6 +100,26 @@ The noise is as large as the effect, but on the disk sealing probably adds a qua
 `chaos` at 10,000 records/s with segments of 32 MiB had a p99 of 297 ms, against 325 ms before; in a longer run all 40 wiped validators joined from a checkpoint. With `--readers` as well, the two cores are saturated, and small segments tip that over: 391 ms at the default size,
 at which 45 s seal nothing, and 2.3 and 4.2 s with them. That longer run of 120 s fell to 3 blocks/s and a p99 of 7.8 s, and still passed its audit. In a profile, sealing at 16 times its usual rate had 3.7% of the samples, and zstd for reads of sealed blocks about 2%, besides their allocations.
 
+## Review
+
+A reviewer who had not written the code read it, `retain` and the directory of `join` for losses and wrong answers. Sealing, joins, the scrub and the index's summary had none. Four were at the edges, and each has a test that failed before its fix:
+
+| Loss or wrong answer | Cause | Fix |
+|---|---|---|
+| With `retain`, a key was saved twice. | The attempt waited in a paused gateway until its key had expired. `Wildgate-Retry-Age` states the age at the client only. | Each keyed write has a deadline from its arrival, which the lease's holder checks after its lookup. A check at the arrival alone would miss the wait for the lease and in a forward. |
+| A network without `retain` removed records. | Its backup was restored over a copy with `retain`, and had no `retention/index.json` to replace that copy's. | The index names its copy, and a launch refuses another's floors. |
+| `join` deleted a persistent machine's logs. | Without `history.json`, the machine counted as one that had never run. | Its descriptor also shows a launch. |
+| `join` deleted a network that `up` had created. | A `join.json` had outlasted its temporary network. | The file counts only if it names the stored network. |
+
+The last three have one cause: a file that permits a removal was trusted without a check of whom it describes.
+
+Seven validators and two gateways then ran under keyed writes, retries of old keys, reads, audits, exports and snapshots, with a fault every 2 to 3 s: wipes, rollbacks, kills of all processes, a flipped bit in a checkpoint,
+in the frame after it or in a segment, and truncated or deleted segment files. That was 2 minutes with segments of 128 KiB, 2.5 with `retain`, and 30 s each on a stopped and on a killed directory of 0.4.0 with 2,300 heights,
+whose first three starts were killed too. No answer was wrong, and no audit failed. The crash test caught each of four mutations: no fsync of the directory before the rename or at the next vote, a switch without the last frames,
+and a repair that is dropped during a seal. A full disk was reviewed only by reading.
+
+`precedes_first_launch` holds: a validator that skips its query has a supervisor from before the first plan, and had no confirmation reported to it. It can lag like any validator that was paused just after its start.
+
 ## What remains
 
 - A read of one sealed block decompresses and decodes its page of 32. Random lookups in a long log pay that at any segment size.
