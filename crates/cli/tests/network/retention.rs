@@ -343,7 +343,8 @@ fn run_and_bench_cover_the_records_that_were_removed() {
     assert!(get_first_position(&network.read_descriptor().gateway_url) > 0);
     network.run_successfully(&["down"]);
 
-    let script = r#"round=$(($(curl -s $WILDGATE_URL/v1/status | sed 's/.*"next_draw_round":\([0-9]*\).*/\1/') - 2))
+    // `next_draw_round` is due in 2 to 3 s, so only the third round before it is always due.
+    let script = r#"round=$(($(curl -s $WILDGATE_URL/v1/status | sed 's/.*"next_draw_round":\([0-9]*\).*/\1/') - 3))
         curl -sf "$WILDGATE_URL/v1/records?allow_late=true" -H 'Content-Type: application/json' -d '{"records": [{"kind": "deal",
             "data": 0, "draw": {"id": "late", "round": '$round', "type": "shuffle", "size": 2, "count": 2}}]}' > receipt
         position=$(sed 's/.*"first_position":\([0-9]*\).*/\1/' receipt)
