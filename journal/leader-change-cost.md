@@ -24,7 +24,18 @@ At `I` = 15 ms, the p99 was 165 ms. Failed turns lasted 25 to 48 ms while `T` wa
 | The pairing checks at an epoch's end slowed one probe in most epochs. Two such probes raised `T` to 54 to 72 ms for seconds, through 60 timely commits, and the next hostile leaders used that. | 70 to 190 ms per turn | **Each timely commit cuts the recorded probe times by a fifth.** |
 | At `I` = 15 ms, a probe left 12 ms into each turn, in the middle of an honest leader's first rounds. It slowed them, and they slowed it, which raised `T`. | 3 ms, and one honest leader in 27 | **`T` is at least 20 ms.** |
 
-These two changes together gave a p99 of 67 ms with `mixed` at `I` = 15 ms, and 97 instead of 121 ms with `game` at 20 ms. That is one run each, and the later runs had a quieter host.
+The first runs after these two changes had a p99 of 67 instead of 165 ms with `mixed`, and 97 instead of 121 ms with `game`. A quieter host explains part of that. Alternating runs of 20 s, with
+seeds 1 to 3, show less. The new build also has the window and the timer below, which these runs should not reach. Neither change was measured by itself.
+
+| Case | Build | p99 (ms) | p99.9 (ms) | Longest gap (ms) | Turns |
+|---|---|---|---|---|---|
+| `mixed`, `I` = 15 ms | Before | 147, 101, 99 | 256, 162, 129 | 155, 130, 98 | 34, 33, 32 |
+| | After | 83, 78, 100 | 113, 108, 133 | 89, 81, 93 | 31, 35, 33 |
+| `game`, `I` = 20 ms | Before | 105, 147, 91 | 157, 237, 120 | 161, 222, 88 | 25, 26, 25 |
+| | After | 83, 156, 92 | 96, 242, 133 | 83, 237, 142 | 20, 29, 25 |
+
+With `game` the gain is within the noise, and the p99 follows the count of failed turns in the run. With a prototype of the staggered checks, failed hostile turns still held 73 to 93% of the slowest 1%.
+A single one gave about 80 ms, against the floor's 55 to 60: the oldest record was 25 to 30 ms old, the turn took 30 ms, and the successor 20 to 25 ms.
 
 ## The successor's start (built and reverted)
 
@@ -130,6 +141,7 @@ Single runs with `game` on a busy host.
 |---|---|
 | 100,000 records/s on 4 cores, while the leader and 10 validators crash and the beacon stalls; 0.4.0 | p99 475 ms, p99.9 579 ms, longest gap 480 ms, and normal 2 s later. The 17 s that an outside client saw did not appear with `bench`. |
 | All validators paused for 0.6 s on one core; with these changes and a prototype of the staggered checks | The seconds' p99 rose to 1.1 s, and was back at 0.3 s within 3 s, in both of two pauses. |
+| 60,000 records/s more for 2 s, on one core; with these changes and the gateway's load shedding | Normal after 7 and 10 s, with a worst second of 7.5 and 10.7 s. 0.4.0 had 8 and 9 s, with 8.0 and 11.8 s, and in one more run 2 s. The goal of 3 s is missed: the backlog drains only at the core's spare capacity. |
 
 In the peak, the crashed leader was deposed about 190 ms after its last message. Its successor then verified five batches for 90 ms before its first proposal, which the window now limits to 512 KiB.
 
