@@ -98,7 +98,8 @@ impl MachineOptions {
         (self.machine_count.unwrap_or(0).saturating_sub(gateway_count).into(), gateway_count.into())
     }
 
-    fn check_counts(&self, scenario: &Scenario) -> Result<()> {
+    fn check_scenario(&self, scenario: &Scenario) -> Result<()> {
+        crate::spread_network::check_retain_unset(scenario)?;
         let (validator_machine_count, gateway_machine_count) = self.split_machine_count();
         let [validator_count, gateway_count] = [crate::Role::Validator, crate::Role::Gateway]
             .map(|role| usize::from(scenario.get_node_count(role)));
@@ -163,7 +164,7 @@ impl MachineOptions {
                 (source.create_scenario()?, source.has_seed())
             }
         };
-        self.check_counts(&scenario)?;
+        self.check_scenario(&scenario)?;
         Ok((scenario, has_seed))
     }
 }

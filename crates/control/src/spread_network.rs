@@ -85,6 +85,14 @@ fn compute_tuning(settings: &Settings, cores_per_machine: Option<u16>) -> Tuning
     Tuning { block_interval: tuning.block_interval.max(leader_interval), ..tuning }
 }
 
+pub(crate) fn check_retain_unset(scenario: &Scenario) -> Result<()> {
+    ensure!(
+        scenario.retain.is_none(),
+        "`retain` needs a network on one machine, which audits every log before it removes history; omit it"
+    );
+    Ok(())
+}
+
 /// `port` is that of the first gateway, if the user has chosen it.
 pub fn create_spread_settings(
     scenario: Scenario,
@@ -93,10 +101,7 @@ pub fn create_spread_settings(
     cores_per_machine: Option<u16>,
 ) -> Result<Settings> {
     ensure!(port != Some(0), "--port is 0; the machines of one network need fixed ports");
-    ensure!(
-        scenario.retain.is_none(),
-        "`retain` needs a network on one machine, which audits every log before it removes history; omit it"
-    );
+    check_retain_unset(&scenario)?;
     let mut settings = Settings::new(scenario, placement, port);
     settings.apply_token_variables()?;
     settings.tuning = Some(compute_tuning(&settings, cores_per_machine));

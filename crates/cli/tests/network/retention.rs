@@ -376,6 +376,12 @@ fn a_size_that_is_too_small_and_several_machines_are_refused() {
     let run_up = |arguments: &[&str]| network.run_command(&[&["up", "--detach"], arguments].concat());
     expect_failure(run_up(&["--retain", "100MB"]), "expected at least 210.0 MiB");
     expect_failure(run_up(&["--retain", "much"]), "--retain");
+    let mut command =
+        network.create_command(&["up", "--retain", "1GB", "--machines", "2", "--rendezvous", "127.0.0.1:1"]);
+    expect_failure(
+        command.env("WILDGATE_JOIN_TOKEN", "0123456789abcdef0123456789abcdef").output().unwrap(),
+        "needs a network on one machine",
+    );
     expect_failure(
         network.run_command(&["init", "--hosts", "127.0.0.1,127.0.0.2", "--retain", "1GB"]),
         "needs a network on one machine",
