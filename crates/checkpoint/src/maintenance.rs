@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context as _;
 use tokio::sync::{oneshot, watch};
 use wildgate_node::heap::trim_heap;
-use wildgate_node::node_process::StorageDamage;
+use wildgate_node::node_process::BelowRetention;
 use wildgate_node::progress::report_progress;
 use wildgate_node::{NodeConfig, NodeFaults, ThreadPriority, lower_thread_priority};
 use wildgate_storage::{Floors, LogReader, Rotation, SharedLog};
@@ -70,7 +70,7 @@ impl Maintenance {
     }
 
     /// Returns once the peers may have removed the log's next block. The next process then joins from a checkpoint.
-    pub async fn maintain_log(self, log: Arc<impl MaintainedLog>, fetcher: HistoryFetcher) -> StorageDamage {
+    pub async fn maintain_log(self, log: Arc<impl MaintainedLog>, fetcher: HistoryFetcher) -> BelowRetention {
         let validator_count = self.limits.committee.get_validator_count();
         let mut schedule = SealSchedule::new(self.owner, validator_count, Instant::now());
         let scrub_interval = Duration::from_secs_f64(self.limits.segment_bytes as f64 / SCRUB_BYTES_PER_S);
@@ -90,7 +90,7 @@ impl Maintenance {
             let (height, floors) = (reader.get_committed_height(), compute_floors(self.owner, retention));
             if is_below_retention(&reader, retention) {
                 let first_height = retention.first_height;
-                return StorageDamage(format!(
+                return BelowRetention(format!(
                     "its log ends at height {height}, below the retained height {first_height}"
                 ));
             }

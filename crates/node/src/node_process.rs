@@ -66,6 +66,18 @@ pub enum NodeEvent {
     Failure(String),
     /// The process is about to exit with this [`StorageDamage`].
     StorageDamage(String),
+    /// The process is about to exit with this [`BelowRetention`].
+    BelowRetention(String),
+}
+
+/// The peers have removed the node's next block, as after a long fault. That is no failure: a new process joins from a checkpoint.
+#[derive(Debug)]
+pub struct BelowRetention(pub String);
+
+impl std::fmt::Display for BelowRetention {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.0)
+    }
 }
 
 /// Damage to a running node's files that a new process recovers from. The supervisor starts one.
@@ -166,8 +178,13 @@ pub async fn run_node(run_role: impl AsyncFnOnce(NodeContext) -> Result<()>) -> 
         std::process::exit(101);
     }));
     serve_role(&socket, run_role).await.inspect_err(|error| {
-        let create_event =
-            if error.is::<StorageDamage>() { NodeEvent::StorageDamage } else { NodeEvent::Failure };
+        let create_event = if error.is::<StorageDamage>() {
+            NodeEvent::StorageDamage
+        } else if error.is::<BelowRetention>() {
+            NodeEvent::BelowRetention
+        } else {
+            NodeEvent::Failure
+        };
         report_failure(&socket, create_event, &format!("{error:#}"));
     })
 }

@@ -275,6 +275,11 @@ impl NodeTask {
             }
             Ok(NodeEvent::Progress) => self.environment.progress_reported.notify_one(),
             Ok(NodeEvent::StorageDamage(cause)) => self.restart_after_damage(cause).await,
+            Ok(NodeEvent::BelowRetention(cause)) => {
+                tracing::info!(node = %self.config.identity, "{cause}; the node is restarted");
+                self.kill_process().await;
+                self.publish_status();
+            }
             Ok(NodeEvent::Failure(cause)) => process.reported_failure = Some(cause),
             Err(_) => {
                 if let Some(cause) = process.reported_failure.take() {

@@ -279,6 +279,23 @@ fn crashes_wipes_and_kills_during_removal_lose_no_retained_record_and_save_no_ke
 }
 
 #[test]
+fn a_validator_that_falls_behind_the_retained_height_joins_again_without_a_failure() {
+    let network = TestNetwork::start_scenario(&format!("{SCENARIO}{SHORT_WINDOW}"));
+    let pause_id = network.start_fault(json!({"type": "pause", "validators": [3]}));
+    let writer = Writer::start(&network);
+    wait_for_removed_copy(&network);
+    network.end_fault(pause_id);
+    wait_until("the validator has joined", || {
+        std::fs::read_to_string(network.get_data_dir().join("logs/validator-3.log"))
+            .unwrap()
+            .contains("joined from a checkpoint")
+    });
+    network.wait_until_settled();
+    assert_eq!(network.get_state().validators[3].failure, None);
+    run_audit(&network, writer.stop_writes());
+}
+
+#[test]
 fn a_draw_that_is_pending_at_its_removal_resolves_later() {
     let network = TestNetwork::start_scenario(&format!("{SCENARIO}{SHORT_WINDOW}beacon_period = \"1s\""));
     let round = network.get_json("/v1/status")["next_draw_round"].as_u64().unwrap() + 2;
