@@ -281,15 +281,15 @@ fn crashes_wipes_and_kills_during_removal_lose_no_retained_record_and_save_no_ke
 #[test]
 fn a_validator_that_falls_behind_the_retained_height_joins_again_without_a_failure() {
     let network = TestNetwork::start_scenario(&format!("{SCENARIO}{SHORT_WINDOW}"));
-    let pause_id = network.start_fault(json!({"type": "pause", "validators": [3]}));
+    let fault_id = network.start_fault(json!({"type": "partition", "validators": [3]}));
+    let has_logged = |name: &str, text| {
+        std::fs::read_to_string(network.get_data_dir().join("logs").join(name)).unwrap().contains(text)
+    };
     let writer = Writer::start(&network);
     wait_for_removed_copy(&network);
-    network.end_fault(pause_id);
-    wait_until("the validator has joined", || {
-        std::fs::read_to_string(network.get_data_dir().join("logs/validator-3.log"))
-            .unwrap()
-            .contains("joined from a checkpoint")
-    });
+    wait_until("the validator is restarted", || has_logged("supervisor.log", "below the retained height"));
+    network.end_fault(fault_id);
+    wait_until("the validator has joined", || has_logged("validator-3.log", "joined from a checkpoint"));
     network.wait_until_settled();
     assert_eq!(network.get_state().validators[3].failure, None);
     run_audit(&network, writer.stop_writes());
