@@ -2,7 +2,7 @@
 
 ## Problem
 
-The main job filled a runner's 14 GB in about 26 minutes. [Segments](../docs/storage.md#segments) let a node delete old files, but a deletion breaks three things that assumed
+The main job filled a runner's 14 GB in about 26 minutes. [Segments](segments-and-checkpoints.md) let a node delete old files, but a deletion breaks three things that assumed
 a log from genesis: the audit behind every verdict, the idempotency keys, and draws that are still pending.
 
 ## Decisions
