@@ -29,12 +29,11 @@ struct RootApi;
 ///
 /// Waits until the records are saved at consecutive positions, all or none. After 504 or a lost connection
 /// the result is unknown: retry with the same `Idempotency-Key`. After any other error, this attempt is
-/// never saved.
+/// never saved. With `retain`, an attempt gets 422 if its header `Wildgate-Retry-Age`, the milliseconds since
+/// the first attempt with an unknown result, is beyond `retry_window_s`.
 #[utoipa::path(post, path = "/v1/records", tag = "records", request_body = WriteRequestSchema, params(
     ("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255,
      description = "The same key and records always give the same receipt, through any gateway."),
-    ("Wildgate-Retry-Age" = Option<u64>, Header, nullable = false,
-     description = "The milliseconds since the first attempt with an unknown result. Beyond `retry_window_s` the attempt gets 422."),
     ("allow_late" = Option<bool>, Query, nullable = false,
      description = "Saves a draw whose round is already due, as late. Set it only to retry a write whose result is unknown."),
 ), security((), ("write_token" = [])), responses(
