@@ -37,5 +37,8 @@ Three alternating runs of 80 s on a quiet machine, with the data on a disk that 
 | Before | 1,007, 812, 897 | 403, 486, 471 | 470, 367, 473 |
 | After | 339, 243, 680 | 149, 132, 195 | 113, 128, 343 |
 
+After an outage of 180 s, the worst three seconds had a p99 of 885, 1,070 and 540 ms before, and of 122, 207 and 200 ms after. Those are single runs on tmpfs on a shared machine, and other
+changes to leaders and storage lie between them. Either way all 33 had their blocks within 3 s. The repair was then under a third done after 25 s.
+
 The sync takes about 25 µs per block and validator, and the handshakes 0.8 core-seconds. So a return after 60 s needs 2.5 core-seconds, and fills the idle cores for about a second.
 Low priorities do not make that free: the process starts run at the launch's priority, and the voters send the segments. The repair then takes 0.3 cores, at 3,400 heights a second.
