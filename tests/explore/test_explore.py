@@ -97,6 +97,13 @@ def test_app_that_needs_a_periodic_beacon_gets_one(tmp_path):
     assert "beacon_mode" not in tomllib.loads((tmp_path / "explore-report/failure-1.toml").read_text())
 
 
+def test_app_that_needs_rounds_on_demand_is_not_blamed_for_a_periodic_beacon(tmp_path):
+    read_url = "curl --silent --retry 9 --retry-all-errors $WILDGATE_URL/v1"
+    script = f"{read_url}/heights > /dev/null && {read_url}/genesis | grep -q on_demand"
+    result = run_explore(tmp_path, ["--seed=1", "--runs=0", "--long-delay=1s", "--jobs=4"], ["sh", "-c", script])
+    assert (result.returncode, "periodic beacon are ignored" in result.stderr) == (0, True), result.stdout
+
+
 def test_schedule_that_always_fails_replaces_one_that_failed_by_chance(tmp_path):
     options = ["--seed=1", "--runs=0", "--long-delay=0", "--jobs=1"]
     assert run_explore(tmp_path, options, [*APP, "exit_after_504_and_one_reset"]).returncode == 4

@@ -44,10 +44,7 @@ pub async fn measure_baseline(
     progress.print_line(format_args!("running without faults, with seed {}", runner.scenario.get_seed()));
     let (mut result, mut cpu_time) = run_without_faults(runner, stop).await?;
     // The user's tests pass under `wildgate run`, whose default beacon is periodic.
-    if result.command_exit_code != 0
-        && options.network.beacon_mode.is_none()
-        && options.network.scenario.is_none()
-    {
+    if result.command_exit_code != 0 && options.can_change_beacon_mode() {
         progress.print_line("the command fails with rounds on demand; trying a periodic beacon");
         runner.scenario.beacon_mode = BeaconMode::Periodic;
         (result, cpu_time) = run_without_faults(runner, stop).await?;
@@ -99,6 +96,9 @@ async fn select_job_count(
             runner.run_schedules(vec![&baseline.schedule; trial_count], RunOptions::default(), stop).await?;
         if results.iter().flatten().all(|result| result.command_exit_code == 0) {
             runner.permits = RunPermits::new(job_count, Some(baseline.duration));
+            runner.permits.record_duration(
+                results.iter().flatten().map(|result| result.duration).max().unwrap_or_default(),
+            );
             return Ok(());
         }
         progress

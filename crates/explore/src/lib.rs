@@ -11,6 +11,7 @@ mod directed;
 mod failure;
 mod options;
 mod output;
+mod periodic;
 mod profile;
 mod progress;
 mod random;
@@ -80,6 +81,7 @@ async fn run_steps(
     let deadlines = SEARCH_SHARES.map(|share| start_time + time_limit.mul_f64(share));
     let mut results = search::run_schedules(&runner, schedules, deadlines, &progress, interruption).await;
     let searched_count = results.len();
+    periodic::discard_uncontrolled_results(&mut results, &progress);
     results.insert(0, baseline);
     let groups = search::group_failures(results);
     let shrunk =
@@ -99,18 +101,20 @@ async fn run_steps(
     })
 }
 
-/// The broad schedules come first. The others alternate, so that a time limit cuts each family alike.
+/// The broad schedules and the few periodic ones come first. The others alternate, so that a time limit cuts each family alike.
 fn list_schedules(options: &ExploreOptions, scenario: &Scenario, profile: &Profile) -> Vec<Schedule> {
     let seed = scenario.get_seed();
     let create_schedule = |fault| Schedule::new(seed, [fault]);
     let broad = directed::list_broad_faults(profile, scenario).into_iter().map(create_schedule);
-    let long =
-        directed::list_long_faults(profile, scenario, options.long_delay).into_iter().map(create_schedule);
+    let long_delay = options.get_long_delay();
+    let draw_wait =
+        directed::create_draw_wait_fault(profile, long_delay).filter(|_| options.long_delay.is_none());
+    let long = draw_wait.into_iter().chain(directed::list_long_faults(profile, scenario, long_delay));
+    let long = long.map(create_schedule);
     let aimed = directed::list_aimed_faults(profile).into_iter().map(create_schedule);
     let random =
         (1..=options.runs).map(|index| random::generate_schedule(seed, index, profile, scenario, options));
-    broad
-        .chain(long.interleave(aimed.interleave(random)))
-        .filter(|schedule| !schedule.faults.is_empty())
-        .collect()
+    let random = random.filter(|schedule| !schedule.faults.is_empty());
+    let periodic = periodic::list_schedules(options, scenario, profile);
+    broad.chain(periodic).chain(long.interleave(aimed.interleave(random))).collect()
 }

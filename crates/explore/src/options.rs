@@ -9,6 +9,7 @@ use wildgate_control::{NetworkOptions, Scenario, parse_duration};
 use wildgate_types::BeaconMode;
 
 const DEFAULT_VALIDATOR_COUNT: u16 = 4;
+const DEFAULT_LONG_DELAY: Duration = Duration::from_secs(12);
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(mut_arg("validators", |argument| argument.help("The validator count, 4 to 1000 [default: 4]")))]
@@ -30,8 +31,9 @@ pub struct ExploreOptions {
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "2s")]
     pub delay_budget: Duration,
     /// The longest delay of a request; choose one above the app's timeouts and leases, or 0 for no long delay
-    #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "12s")]
-    pub long_delay: Duration,
+    /// [default: 12s, and for one draw more than the app's longest `wait`]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub long_delay: Option<Duration>,
     /// Arguments that make the command run only {test} while a failure is shrunk, such as '-k {test}'
     #[arg(long, value_name = "ARGS", allow_hyphen_values = true)]
     pub select_test: Option<String>,
@@ -49,5 +51,14 @@ impl ExploreOptions {
     /// The scenario of the run without faults. Its own faults are in every run.
     pub(crate) fn create_scenario(&self) -> Result<Scenario> {
         self.network.create_scenario_with_defaults(DEFAULT_VALIDATOR_COUNT, BeaconMode::OnDemand)
+    }
+
+    pub(crate) fn get_long_delay(&self) -> Duration {
+        self.long_delay.unwrap_or(DEFAULT_LONG_DELAY)
+    }
+
+    /// Whether the user has left the beacon mode to the search.
+    pub(crate) fn can_change_beacon_mode(&self) -> bool {
+        self.network.beacon_mode.is_none() && self.network.scenario.is_none()
     }
 }

@@ -2,11 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::time::Duration;
 
+use wildgate_control::parse_duration;
 use wildgate_trace::{Event, Node, Request};
 
 /// Further kinds and clients get no fault of their own.
 const MAX_NAME_COUNT: usize = 16;
+/// The HTTP API shortens a longer `wait` to this.
+const MAX_DRAW_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub struct KindProfile {
@@ -36,6 +40,8 @@ pub struct Profile {
     pub read_count: u64,
     pub stream_count: u64,
     pub reads_heights_or_rounds: bool,
+    /// The longest `wait` of a read of a draw.
+    pub max_draw_wait: Duration,
     /// The indexes of the validators that the app calls.
     pub validators: BTreeSet<u16>,
     pub operators: BTreeSet<u16>,
@@ -89,6 +95,10 @@ impl Profile {
             self.has_wide_stream |= !query.split('&').any(|parameter| parameter.starts_with("key="));
             return;
         }
+        if let Some(text) = query.strip_prefix("wait=") {
+            let wait = parse_duration(text).or_else(|_| parse_duration(&format!("{text}s")));
+            self.max_draw_wait = self.max_draw_wait.max(wait.unwrap_or_default().min(MAX_DRAW_WAIT));
+        }
         let filters = query
             .split('&')
             .filter(|parameter| parameter.starts_with("key") || parameter.starts_with("kind="));
@@ -101,6 +111,11 @@ impl Profile {
             + self.read_count
             + self.stream_count
             + (self.validators.len() + self.operators.len()) as u64
+    }
+
+    /// Whether the app reads the beacon other than through its draws.
+    pub fn reads_beacon(&self) -> bool {
+        self.reads_heights_or_rounds || !self.operators.is_empty()
     }
 
     pub fn count_draws(&self) -> u64 {
@@ -156,6 +171,17 @@ pub(crate) mod tests {
             add_request(Request { target: target.into(), ..Request::default() });
         }
         profile
+    }
+
+    #[test]
+    fn longest_wait_for_a_draw_is_kept() {
+        let mut profile = Profile::default();
+        for (text, expected_ms) in
+            [("soon", 0), ("500ms", 500), ("15", 15_000), ("2s", 15_000), ("5m", 60_000)]
+        {
+            profile.add_read(&format!("/v1/draws/7?wait={text}"));
+            assert_eq!(profile.max_draw_wait, Duration::from_millis(expected_ms), "{text}");
+        }
     }
 
     #[test]

@@ -29,10 +29,10 @@ pub fn generate_schedule(
     let (mut faults, mut budget) = (Vec::new(), options.delay_budget);
     // Of several faults of one type the earliest applies, so the long one is first.
     if let Some((name, kind)) = Vec::from_iter(&profile.kinds).choose(&mut generator)
-        && !options.long_delay.is_zero()
+        && !options.get_long_delay().is_zero()
         && index.is_multiple_of(2)
     {
-        let delay = options.long_delay.mul_f64(generator.random_range(-3.0..0.0_f64).exp2());
+        let delay = options.get_long_delay().mul_f64(generator.random_range(-3.0..0.0_f64).exp2());
         let action =
             list_long_actions(delay, kind.has_draw).choose(&mut generator).cloned().unwrap_or_default();
         let selector = json!({"kind": name, "skip": generator.random_range(0..kind.write_count), "count": 1});

@@ -65,11 +65,13 @@ impl Runner {
     /// An upper bound of what `schedule` adds to a run of a correct app.
     fn estimate_max_added_time(&self, schedule: &Schedule) -> Duration {
         // A delayed draw may need a later round, which is due in up to two periods.
-        let has_round_wait =
-            self.scenario.beacon_mode == BeaconMode::Periodic && self.profile.count_draws() > 0;
+        let is_periodic = self.scenario.beacon_mode == BeaconMode::Periodic || schedule.overrides_beacon_mode;
+        let draw_count = self.profile.count_draws();
         let period = Duration::from_secs(self.scenario.get_parameters(0).beacon_period_s.into());
-        schedule
-            .estimate_max_added_time(&self.profile, if has_round_wait { 2 * period } else { Duration::ZERO })
+        let round_wait = if is_periodic && draw_count > 0 { 2 * period } else { Duration::ZERO };
+        // The run without faults has waited for no round: neither for the first, nor for those of its draws.
+        let round_count = if schedule.overrides_beacon_mode { draw_count + 1 } else { 0 };
+        schedule.estimate_max_added_time(&self.profile, round_wait) + 2 * period.mul_f64(round_count as f64)
     }
 
     /// `None` if `stop` has ended the run. It returns only after the run's processes have ended.
@@ -79,10 +81,10 @@ impl Runner {
         options: RunOptions<'_>,
         stop: &CancellationToken,
     ) -> Result<Option<RunResult>> {
-        let permits = self
-            .permits
-            .acquire_permits(schedule.estimate_typical_added_time(&self.profile), options.is_alone);
-        let Some(_permits) = stop.run_until_cancelled(permits).await.filter(|_| !stop.is_cancelled()) else {
+        let typical_added_time = schedule.estimate_typical_added_time(&self.profile);
+        let permits = self.permits.acquire_permits(typical_added_time, options.is_alone);
+        let Some(mut permits) = stop.run_until_cancelled(permits).await.filter(|_| !stop.is_cancelled())
+        else {
             return Ok(None);
         };
         let directory =
@@ -95,7 +97,10 @@ impl Runner {
         let (start_time, timeout) = (Instant::now(), self.run_timeout.or(timeout).unwrap_or(Duration::MAX));
         let mut child =
             tokio::process::Command::from(command).spawn().context("cannot start `wildgate run`")?;
-        let exit = stop.run_until_cancelled(tokio::time::timeout(timeout, child.wait())).await;
+        let exit = tokio::select! {
+            exit = stop.run_until_cancelled(tokio::time::timeout(timeout, child.wait())) => exit,
+            never = self.permits.release_when_idle(&mut permits, typical_added_time), if !options.is_alone => match never {},
+        };
         if let Some(pid) = child.id().and_then(|pid| Pid::from_raw(pid.cast_signed())) {
             kill_process(pid, Signal::TERM)?;
             child.wait().await?;
@@ -105,6 +110,9 @@ impl Runner {
         let hang = exit.is_err().then(|| format!("the command did not end within {} s", timeout.as_secs()));
         let (failures, command_exit_code) = read_failures(directory.path(), &self.known_output, hang)?;
         let duration = start_time.elapsed();
+        if command_exit_code == 0 && !schedule.has_long_delay() {
+            self.permits.record_duration(duration);
+        }
         let explained_duration =
             self.baseline_duration.unwrap_or(duration).mul_f64(MAX_SLOWDOWN) + added_time;
         Ok(Some(RunResult {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use serde_json::{Value, json};
 use wildgate_control::{Fault, FaultFields, FaultType, Scenario, TimeSpan};
+use wildgate_types::BeaconMode;
 
 use crate::profile::{KindProfile, Profile};
 
@@ -20,6 +21,8 @@ const MIN_LONG_DELAY: Duration = Duration::from_millis(500);
 pub struct Schedule {
     pub seed: u64,
     pub faults: Vec<FaultFields>,
+    /// Whether the run has a periodic beacon although the search's scenario has rounds on demand.
+    pub overrides_beacon_mode: bool,
 }
 
 /// Joins the fields of JSON objects. The fault is optional if it selects requests.
@@ -59,7 +62,12 @@ fn estimate_selection_count(fault: &FaultFields, profile: &Profile) -> u32 {
 
 impl Schedule {
     pub fn new(seed: u64, faults: impl IntoIterator<Item = FaultFields>) -> Self {
-        Self { seed, faults: faults.into_iter().collect() }
+        Self { seed, faults: faults.into_iter().collect(), overrides_beacon_mode: false }
+    }
+
+    /// A schedule for the same network.
+    pub fn replace_faults(&self, faults: impl IntoIterator<Item = FaultFields>) -> Self {
+        Self { faults: faults.into_iter().collect(), ..*self }
     }
 
     pub fn get_max_delay(&self) -> Duration {
@@ -117,6 +125,9 @@ impl Schedule {
         if base.gateways <= Some(1) && self.faults.iter().any(|fault| fault.fault_type == FaultType::LagReads)
         {
             keys["gateways"] = 2.into();
+        }
+        if self.overrides_beacon_mode {
+            keys["beacon_mode"] = json!(BeaconMode::Periodic);
         }
         let keys = keys.as_object_mut().expect("a scenario is a table");
         keys.retain(|name, value| !["seed", "faults"].contains(&name.as_str()) && defaults[name] != *value);

@@ -244,7 +244,7 @@ impl Shrinker<'_> {
         {
             return Ok(Some(false));
         }
-        let no_faults = Schedule::new(schedule.seed, []);
+        let no_faults = schedule.replace_faults([]);
         let failed_runs = finish_runs!(self.find_failed_runs(vec![schedule, &no_faults], true));
         Ok(Some(
             matches!(&failed_runs[..], [result] if result.schedule == *schedule && is_unexplained(result)),
@@ -254,15 +254,14 @@ impl Shrinker<'_> {
 
 /// Lists of simpler schedules. A list is tried only if none of the earlier ones has a schedule that fails.
 fn list_simplifications(schedule: &Schedule, profile: &Profile) -> Vec<Vec<Schedule>> {
-    let (seed, faults) = (schedule.seed, &schedule.faults);
+    let faults = &schedule.faults;
     let replace_fault = |index: usize, replacement: Option<FaultFields>| {
-        Schedule::new(
-            seed,
+        schedule.replace_faults(
             faults[..index].iter().cloned().chain(replacement).chain(faults[index + 1..].iter().cloned()),
         )
     };
     let single_faults =
-        faults.iter().filter(|_| faults.len() > 2).map(|fault| Schedule::new(seed, [fault.clone()]));
+        faults.iter().filter(|_| faults.len() > 2).map(|fault| schedule.replace_faults([fault.clone()]));
     let removals = (0..faults.len()).map(|index| replace_fault(index, None));
     let edits = faults.iter().enumerate().flat_map(|(index, fault)| {
         simplify_fault(fault, profile).into_iter().map(move |simpler| replace_fault(index, Some(simpler)))

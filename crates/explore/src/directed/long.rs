@@ -15,6 +15,8 @@ use crate::schedule::create_fault;
 const MAX_PER_KEY_WAIT: Duration = Duration::from_secs(40);
 /// Of the later writes of one kind, at most this many get a long fault.
 const MAX_INDEX_COUNT: u64 = 12;
+/// The time from a draw's admission until the app starts to wait for it, on a busy machine.
+const DRAW_WAIT_MARGIN: Duration = Duration::from_secs(2);
 
 /// The actions that keep one write or draw waiting for `delay`, most useful first.
 pub fn list_long_actions(delay: Duration, has_draw: bool) -> Vec<Value> {
@@ -60,6 +62,15 @@ pub fn list_long_faults(profile: &Profile, scenario: &Scenario, long_delay: Dura
     distinct_faults
 }
 
+/// A read's `wait` is the only timeout of the app that its requests state. This fault keeps the first draw pending beyond
+/// it. `None` if `long_delay` does so already.
+pub fn create_draw_wait_fault(profile: &Profile, long_delay: Duration) -> Option<FaultFields> {
+    let delay = profile.max_draw_wait + DRAW_WAIT_MARGIN;
+    (delay > long_delay && profile.count_draws() > 0).then(|| {
+        create_fault([&json!({"type": "withhold_round", "delay": TimeSpan::from(delay), "count": 1})])
+    })
+}
+
 /// Those on the first write of each kind, on the first stream, and on each instance of the app.
 fn list_first_long_faults(profile: &Profile, delay: Duration) -> Vec<FaultFields> {
     let selection_count = profile.count_keys() * profile.kinds.len() as u64;
@@ -93,9 +104,11 @@ fn list_outages(profile: &Profile, scenario: &Scenario, delay: Duration) -> Vec<
     let (span, has_writes) = (TimeSpan::from(delay), profile.write_count > 0);
     let middle_write = json!({"at_write": profile.write_count.div_ceil(2), "duration": span});
     let blocking_count = (scenario.get_fault_limit() + 1).min(scenario.get_node_count(Role::Validator));
-    let uses_beacon = profile.reads_heights_or_rounds || !profile.operators.is_empty();
+    let uses_beacon = profile.reads_beacon();
     let is_periodic = scenario.beacon_mode == BeaconMode::Periodic;
     let from_first_request = json!({"duration": span, "duration_from": "beacon_request"});
+    // The app reads a stale beacon only if the delay outlasts the draws that precede the read.
+    let lasting = json!({"duration": TimeSpan::from(3 * delay), "duration_from": "beacon_request"});
     let outages = [
         (has_writes, json!({"type": "gateway_crash", "gateways": [0]}), &middle_write),
         (
@@ -105,7 +118,7 @@ fn list_outages(profile: &Profile, scenario: &Scenario, delay: Duration) -> Vec<
         ),
         (can_lag(profile, scenario), json!({"type": "lag_reads", "delay": span}), &Value::Null),
         (uses_beacon, json!({"type": "beacon_stall"}), &from_first_request),
-        (uses_beacon && is_periodic, json!({"type": "beacon_delay", "delay": span}), &from_first_request),
+        (uses_beacon && is_periodic, json!({"type": "beacon_delay", "delay": span}), &lasting),
     ];
     let outages = outages.into_iter().filter(|(is_relevant, ..)| *is_relevant);
     outages.map(|(_, action, timing)| create_fault([&action, timing])).collect()

@@ -8,7 +8,7 @@ mod long;
 
 pub use self::aimed::list_aimed_faults;
 pub use self::broad::list_broad_faults;
-pub use self::long::{list_long_actions, list_long_faults};
+pub use self::long::{create_draw_wait_fault, list_long_actions, list_long_faults};
 
 #[cfg(test)]
 mod tests {
@@ -53,6 +53,16 @@ mod tests {
         assert_eq!(list_values(FaultType::HoldWrite, |fault| fault.skip), [0, 1, 2, 3, 4, 5]);
         assert_eq!(list_values(FaultType::GatewayCrash, |fault| fault.at_write), (1..=8).collect_vec());
         assert_eq!(list_values(FaultType::BreakStream, |fault| fault.after_events), (0..16).collect_vec());
+    }
+
+    #[test]
+    fn draw_stays_pending_beyond_the_longest_wait() {
+        let mut profile = create_profile();
+        for (wait_s, expected_s) in [(5, None), (10, None), (15, Some(17))] {
+            profile.max_draw_wait = Duration::from_secs(wait_s);
+            let fault = create_draw_wait_fault(&profile, Duration::from_secs(12));
+            assert_eq!(fault.map(|fault| crate::schedule::get_delay(&fault).as_secs()), expected_s);
+        }
     }
 
     #[test]
