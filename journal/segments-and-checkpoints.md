@@ -116,7 +116,7 @@ The last three have one cause: a file that permits a removal was trusted without
 Seven validators and two gateways then ran under keyed writes, retries of old keys, reads, audits, exports and snapshots, with a fault every 2 to 3 s: wipes, rollbacks, kills of all processes, a flipped bit in a checkpoint,
 in the frame after it or in a segment, and truncated or deleted segment files. That was 2 minutes with segments of 128 KiB, 2.5 with `retain`, and 30 s each on a stopped and on a killed directory of 0.4.0 with 2,300 heights,
 whose first three starts were killed too. No answer was wrong, and no audit failed. The crash test caught each of four mutations: no fsync of the directory before the rename or at the next vote, a switch without the last frames,
-and a repair that is dropped during a seal. A full disk was reviewed only by reading.
+and a repair that is dropped during a seal. Ten times 4 s of a full tmpfs, between wipes, failed 73 seals and lost no record.
 
 `precedes_first_launch` holds: a validator that skips its query has a supervisor from before the first plan, and had no confirmation reported to it. It can lag like any validator that was paused just after its start.
 
