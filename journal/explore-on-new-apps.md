@@ -85,7 +85,7 @@ delay every search by all its draws. `beacon_delay` also lasts three times its d
 |---|---|
 | Shrink timeouts last, and give their replays a small share | Worse, and removed. The candidates of the other failure hang too, so it still had three faults at the time limit, and no hang was replayed. |
 | Release the share after a fixed multiple of the baseline | Not tried. On a busy machine every run exceeds it, which would start more runs. |
-| **Release three quarters of it after twice the duration of the latest passing run** | Chosen. A busy machine raises that threshold too. |
+| **Release three quarters of it after twice the duration of the latest passing run** | Chosen. A busy machine raises that threshold too. In one side-by-side trial of 150 s with seed 1, it finished 89 runs, and the first option 72. Both shrank the assertion to one fault, and left three hangs `undecided`. |
 
 ## Tuned results
 
@@ -105,4 +105,5 @@ before an interruption, which start with the periodic ones.
 ## Still open
 
 - Shrinking starts only after 60% of the time limit, even if a run fails in the first seconds. Ctrl-C before that leaves every failure `undecided`.
+- A hang under a long delay is missed on an overloaded machine: the test of that case failed once beside four other searches on two cores, and passed without them.
 - Without a JUnit file, all of Python's bare `assert`s form one group, `AssertionError`, and all failures of one `node:test` case form another.
