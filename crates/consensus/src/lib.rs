@@ -13,6 +13,7 @@ mod certificates;
 mod chain;
 mod checkpoint;
 mod collector;
+mod commit_checks;
 mod context;
 mod deferral;
 mod draft;

@@ -8,7 +8,6 @@ use wildgate_types::{Block, Message, ProducerId, QuorumCertificate, Rank, Valida
 use crate::block_pacer::BlockPacer;
 use crate::certificates::Certificates;
 use crate::context::Context;
-use crate::deferral::is_deferrable;
 use crate::draft::{Draft, Pools};
 use crate::effects::Effects;
 use crate::interface::{Event, Violation};
@@ -26,11 +25,6 @@ const BATCH_WAIT_DIVISOR: u32 = 4;
 /// Anyone can claim to be recovering, so the blocks for that claim are this many least block intervals apart.
 const RECOVERY_INTERVAL_FACTOR: u32 = 3;
 
-#[derive(Clone, Copy)]
-struct NewCertificate {
-    is_deferrable: bool,
-}
-
 /// The state of one view that this validator leads.
 #[derive(Default)]
 pub(crate) struct Proposer {
@@ -44,7 +38,7 @@ pub(crate) struct Proposer {
     pacer: BlockPacer,
     open: Option<OpenProposal>,
     /// Set from the forming of a certificate until the next step has decided whether to broadcast it.
-    new_certificate: Option<NewCertificate>,
+    has_new_certificate: bool,
     /// Their votes are ignored for the rest of the view, so each costs at most one search.
     invalid_signers: BTreeSet<ValidatorIndex>,
     /// The validators that have shown a deferred certificate.
@@ -148,8 +142,7 @@ impl Proposer {
         self.open = None;
         effects.timers.stop_timer(Timer::ProposalResend);
         self.ready_time = context.now;
-        let is_deferrable = is_deferrable(context, certificates, &certificate.vote);
-        self.new_certificate = Some(NewCertificate { is_deferrable });
+        self.has_new_certificate = true;
         certificates.apply_certificate(certificate, effects);
         true
     }
@@ -186,19 +179,19 @@ impl Proposer {
         } else {
             context.now
         };
-        let new_certificate = self.new_certificate.take();
+        let has_new_certificate = std::mem::take(&mut self.has_new_certificate);
         if effects.timers.poll_timer(Timer::Proposal, time) {
             if is_paced {
                 self.pacer.record_proposal(context);
             }
             return self.propose_block(context, certificates, rank, draft, effects);
         }
-        // A certificate that validators cannot defer is best verified while they would wait anyway. On demand,
+        // Before a pause, validators need the last certificate to answer reads of the last commit. On demand,
         // the pause after a draw's commit ends as soon as its round is released.
         let is_idle = time > context.now + RETRANSMISSION_INTERVAL / 2
             && time > self.get_paced_time(context, certificates) + context.timing.get_grace_period()
             && !certificates.get_chain().get_ledger().get_policy().is_draw_urgent();
-        if new_certificate.is_some_and(|certificate| is_idle || !certificate.is_deferrable) {
+        if has_new_certificate && is_idle {
             let sync_info = Message::SyncInfo(certificates.build_sync_info(context.view));
             effects.send_message(context.list_successors(), sync_info);
         }

@@ -21,6 +21,7 @@ use crate::batch_pool::BatchPool;
 use crate::budgets::Budgets;
 use crate::certificates::Certificates;
 use crate::chain::ChainState;
+use crate::commit_checks::CommitChecks;
 use crate::context::Context;
 use crate::deferral::Deferral;
 use crate::draft::Pools;
@@ -68,6 +69,7 @@ pub struct Replica {
     view: ViewTracker,
     pacemaker: Pacemaker,
     deferral: Deferral,
+    commit_checks: CommitChecks,
     voter: Voter,
     /// Present only while this validator leads.
     proposer: Option<Box<Proposer>>,
@@ -100,6 +102,7 @@ impl Replica {
             view: ViewTracker::default(),
             pacemaker: Pacemaker::new(now.elapsed, index),
             deferral: Deferral::default(),
+            commit_checks: CommitChecks::new(now.elapsed),
             voter: Voter::default(),
             proposer: (leader == index).then(|| Box::new(Proposer::new(now.elapsed))),
             held: HeldProposal::default(),

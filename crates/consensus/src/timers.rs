@@ -22,6 +22,8 @@ pub(crate) enum Timer {
     StatusResend,
     /// The validator verifies a new beacon round.
     RoundCheck,
+    /// The validator verifies a commit proof among its deferred certificates.
+    CommitCheck,
 }
 
 pub(crate) struct Timers {

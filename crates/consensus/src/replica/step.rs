@@ -49,6 +49,7 @@ impl Replica {
                 self.send_probe_reply(producer, probe_id);
             }
         }
+        self.commit_checks.advance_schedule(&self.context, &mut self.certificates, &mut self.effects);
         let Pools { round_checks, attestations, .. } = &mut self.pools;
         round_checks.advance_window(
             &self.context,
@@ -91,6 +92,7 @@ impl Replica {
         let (now, chain) = (self.context.now, self.certificates.get_chain());
         for segment in &self.certificates.new_commits {
             self.proposal_delays = ProposalDelays::default();
+            self.commit_checks.record_commit(now);
             self.pools.remove_committed(chain, segment);
             if segment.proof.certificate.vote.rank.view == self.context.view {
                 self.pacemaker.record_commit(now);

@@ -266,6 +266,12 @@ impl Cluster {
                         &process.disk,
                     );
                 }
+                Message::Timeout(timeout) => {
+                    let epoch_length = self.config.parameters.epoch_length;
+                    let verdict =
+                        self.checkers.epoch_proof.check_timeout(process.index, timeout, epoch_length);
+                    self.checkers.record_verdict(Invariant::Live, verdict);
+                }
                 _ => {}
             }
         }

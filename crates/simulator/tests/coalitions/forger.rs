@@ -67,8 +67,7 @@ impl Forger<'_> {
         recipients
             .retain(|&index| index == self.target.get_index() || self.generator.random_bool(probability));
         if !is_real && self.generator.random_ratio(9, 10) {
-            let is_deferrable = !vote.is_at_epoch_end(traffic.committee.get_parameters().epoch_length);
-            recipients.retain(|index| is_deferrable && traffic.last_votes.get(index) == Some(&vote.block));
+            recipients.retain(|index| traffic.last_votes.get(index) == Some(&vote.block));
         }
         recipients
     }

@@ -1,0 +1,73 @@
+//! Voters defer the certificates above an epoch's last height, so a valid one there may follow a forged one.
+
+use wildgate_consensus::{Input, LightClient};
+use wildgate_types::*;
+
+use crate::fixture::*;
+
+const EPOCH_LENGTH: u32 = 8;
+
+/// A voter that has accepted `block_count` blocks, the last of them at this moment.
+fn start_voter(block_count: u32) -> Fixture {
+    let mut fixture = Fixture::new(Setup { epoch_length: EPOCH_LENGTH, ..Setup::new(4, 3) });
+    (1..block_count).for_each(|_| fixture.propose_block(false));
+    deliver_proposal(&mut fixture);
+    fixture
+}
+
+fn deliver_proposal(fixture: &mut Fixture) {
+    let proposal = fixture.build_proposal(0, false);
+    fixture.deliver_message(0, Message::Proposal(proposal));
+}
+
+/// The leader proposes a block on a forged certificate. Returns sync info with a valid certificate for that block.
+fn certify_block_on_forgery(fixture: &mut Fixture) -> SyncInfo {
+    fixture.certificate.aggregate.signature = Default::default();
+    deliver_proposal(fixture);
+    SyncInfo {
+        highest_certificate: fixture.certificate.clone(),
+        commit_certificate: None,
+        timeout_certificate: None,
+    }
+}
+
+#[test]
+fn voter_commits_the_last_height_after_its_vote() {
+    let mut fixture = start_voter(EPOCH_LENGTH + 2);
+    assert_eq!(fixture.list_sent("vote").len(), EPOCH_LENGTH as usize + 2);
+    assert_eq!(fixture.replica.get_chain().get_height(), Height(0));
+    fixture.run_for(INTERVAL);
+    assert_eq!(fixture.replica.get_chain().get_height(), Height(EPOCH_LENGTH.into()));
+}
+
+#[test]
+fn certificate_after_a_forged_one_causes_no_request_for_a_commit() {
+    let mut fixture = start_voter(EPOCH_LENGTH);
+    let sync_info = certify_block_on_forgery(&mut fixture);
+    (0..3).for_each(|attempt| fixture.deliver_message(attempt, Message::SyncInfo(sync_info.clone())));
+    fixture.handle_input(Input::ReadRequested);
+    fixture.run_for(SECOND);
+    assert_eq!(fixture.replica.build_sync_info().highest_certificate, sync_info.highest_certificate);
+    assert_eq!((fixture.replica.get_view(), fixture.list_sent("sync_request")), (get_view(0), Vec::new()));
+}
+
+#[test]
+fn sync_info_keeps_the_commit_that_ends_the_epoch() {
+    let mut fixture = start_voter(EPOCH_LENGTH + 2);
+    fixture.run_for(INTERVAL);
+    let commit_certificate = fixture.replica.build_sync_info().highest_certificate;
+    let sync_info = certify_block_on_forgery(&mut fixture);
+    fixture.deliver_message(0, Message::SyncInfo(sync_info.clone()));
+    fixture.handle_input(Input::ReadRequested);
+    let expected = SyncInfo { commit_certificate: Some(commit_certificate), ..sync_info };
+    assert_eq!(fixture.replica.build_sync_info(), expected);
+}
+
+#[test]
+fn light_client_starts_no_epoch_on_one_certificate() {
+    let mut fixture = start_voter(EPOCH_LENGTH);
+    let mut light_client = LightClient::new(fixture.replica.get_committee().clone());
+    light_client.apply_sync_info(&certify_block_on_forgery(&mut fixture)).unwrap();
+    assert!(!light_client.end_outgoing_turn());
+    assert_eq!(light_client.get_view(), get_view(0));
+}
