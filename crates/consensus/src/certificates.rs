@@ -83,6 +83,11 @@ impl Certificates {
         result.map_err(|refusal| effects.report_event(Event::RefusedVote(refusal))).ok()
     }
 
+    /// See `Safety::record_vote`. After a refusal, the block's certificate cannot be deferred.
+    pub fn record_unsigned_vote(&mut self, data: VoteData, parent_rank: Rank) {
+        _ = self.safety.record_vote(data, parent_rank);
+    }
+
     pub fn sign_timeout(&mut self, view: View, effects: &mut Effects) -> Volatile<BlsSignature> {
         self.safety.sign_timeout(view, effects)
     }

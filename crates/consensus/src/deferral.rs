@@ -4,6 +4,7 @@
 //! the certificate in between is valid, provided that a valid one binds it like a lock. `Safety` enforces that.
 //! The limits here bound the later checks, which `commit_checks` schedules.
 
+use wildgate_types::limits::MAX_BUNDLE_PROPOSAL_COUNT;
 use wildgate_types::{QuorumCertificate, TokenBucket};
 
 use crate::certificates::Certificates;
@@ -20,6 +21,8 @@ const MAX_BURST_BLOCK_COUNT: u32 = 5;
 pub(crate) struct Deferral {
     /// Of the certificates since the last verified one.
     pace: TokenBucket,
+    /// The leader has sent a bundle, whose blocks arrive at once.
+    pub has_bundle: bool,
 }
 
 impl Deferral {
@@ -37,10 +40,12 @@ impl Deferral {
             self.pace = TokenBucket::default();
         }
         let (committee, interval) = (&context.committee, context.timing.get_min_block_interval());
+        let burst_count =
+            MAX_BURST_BLOCK_COUNT + if self.has_bundle { MAX_BUNDLE_PROPOSAL_COUNT as u32 } else { 0 };
         let is_deferred = certificate.vote.height.0
             <= certificates.get_chain().get_height().0 + MAX_DEFERRED_HEIGHT_COUNT
             && certificate.aggregate.check_signers(committee, committee.get_quorum()).is_ok()
-            && self.pace.get_ready_time(interval * MAX_BURST_BLOCK_COUNT) <= context.now
+            && self.pace.get_ready_time(interval * burst_count) <= context.now
             && certificates.defer_certificate(context.leader, certificate);
         if is_deferred {
             self.pace.charge_cost(context.now, interval);

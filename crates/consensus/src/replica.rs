@@ -48,6 +48,8 @@ use crate::voter::{HeldProposal, Voter};
 #[expect(clippy::large_enum_variant, reason = "nearly all are proposals")]
 enum ViewMessage {
     Proposal(Proposal),
+    /// From the current leader.
+    ProposalBundle(Vec<Proposal>),
     Timeout {
         sender: ValidatorIndex,
         view: View,
@@ -130,6 +132,7 @@ impl Replica {
                 leader,
                 schedule,
                 disconnected: BTreeSet::new(),
+                allows_learners: true,
             },
         };
         replica.update_view(None);
@@ -192,6 +195,11 @@ impl Replica {
     /// Call after each fsync that had records to write. `end_time` is a `Now::elapsed`.
     pub fn record_fsync(&mut self, end_time: Duration, duration: Duration) {
         self.slow_disk.record_fsync(end_time, duration);
+    }
+
+    /// From now on, this validator sends each of its proposals to all validators, and no bundles.
+    pub fn disable_learners(&mut self) {
+        self.context.allows_learners = false;
     }
 
     pub fn take_output(&mut self) -> Output {

@@ -6,8 +6,8 @@
 
 use wildgate_types::{Block, ValidatorIndex};
 
-/// The proposals after which a validator that has signed nothing counts as unproven.
-const MEMORY_BLOCK_COUNT: u8 = 64;
+/// The proposals after which a validator that has signed nothing counts as unproven. A learner signs nothing for a turn.
+const MEMORY_BLOCK_COUNT: u8 = 200;
 
 pub(crate) struct SignerHistory {
     /// By validator: the proposals left until it counts as unproven.

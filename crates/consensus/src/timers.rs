@@ -12,6 +12,8 @@ pub(crate) enum Timer {
     Retransmission,
     Proposal,
     ProposalResend,
+    /// The leader asks its learners for votes.
+    VoteFallback,
     /// The leader uses the shares of validators that signed no recent certificate.
     ShareReserve,
     /// The leader replaces a refused proposal.

@@ -70,6 +70,7 @@ impl Replica {
                 self.proposal_delays.record_proposal(self.context.now, &proposal.block);
                 self.process_proposal(proposal)
             }
+            ViewMessage::ProposalBundle(proposals) => self.process_bundle(proposals),
             ViewMessage::Timeout { sender, view, signature } if view == current_view => {
                 self.pacemaker.insert_timeout(&self.context, sender, signature);
             }
@@ -207,6 +208,30 @@ impl Replica {
         }
     }
 
+    /// The leader waits for no reply to a bundle, so a proposal that would get no vote is skipped.
+    fn process_bundle(&mut self, proposals: Vec<Proposal>) {
+        self.deferral.has_bundle = true;
+        for proposal in proposals {
+            let sender = proposal.block.proposer;
+            match self.classify_proposal(&proposal) {
+                ProposalDecision::Accept => {
+                    if let Err(violation) = self.accept_proposal(proposal) {
+                        return self.effects.report_violation(sender, violation);
+                    }
+                    if self.startup.can_vote(&self.certificates) {
+                        self.voter.learn_block(&mut self.certificates);
+                    }
+                }
+                ProposalDecision::HoldForParent => {
+                    let parent = proposal.block.parent_certificate.vote;
+                    self.pacemaker.record_proposal(proposal.block.rank.step);
+                    self.sync.insert_claim(&self.certificates, sender, parent);
+                }
+                _ => {}
+            }
+        }
+    }
+
     fn accept_proposal(&mut self, proposal: Proposal) -> Result<(), Violation> {
         let parent_certificate = &proposal.block.parent_certificate;
         if !self.deferral.defer_certificate(&self.context, &mut self.certificates, parent_certificate) {
@@ -256,7 +281,14 @@ impl Replica {
         if !self.startup.can_vote(certificates) {
             return;
         }
-        match proposer.advance_proposal(context, certificates, &mut self.pools, rank, effects) {
+        match proposer.advance_proposal(
+            context,
+            certificates,
+            &mut self.pools,
+            &self.signer_history,
+            rank,
+            effects,
+        ) {
             Some(block) => self.record_block(&block),
             None => self.misconduct.report_double_vote(&context.committee, effects),
         }

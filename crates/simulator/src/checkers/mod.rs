@@ -69,7 +69,7 @@ pub(crate) struct Checkers {
     pub leader: leader::LeaderChecker,
     pub draws: fair_draws::FairDrawChecker,
     beacon: beacon::BeaconChecker,
-    signatures: signatures::SignatureMonitor,
+    pub signatures: signatures::SignatureMonitor,
     /// The first violation of each invariant since the cluster last collected them.
     pub violations: BTreeMap<Invariant, String>,
 }

@@ -7,12 +7,18 @@ use wildgate_types::{Rank, ValidatorIndex, VoteData};
 use super::{CheckResult, require_condition};
 
 #[derive(Default)]
-pub(super) struct SignatureMonitor {
+pub(crate) struct SignatureMonitor {
     /// Each validator's votes by rank: what it signed and the lock after the vote.
     votes: BTreeMap<ValidatorIndex, BTreeMap<Rank, (VoteData, Rank)>>,
+    /// The blocks that each validator has stored from a bundle. They count as votes that were lost.
+    learned_blocks: BTreeMap<ValidatorIndex, BTreeMap<Rank, VoteData>>,
 }
 
 impl SignatureMonitor {
+    pub fn record_learned_block(&mut self, learner: ValidatorIndex, data: VoteData) {
+        self.learned_blocks.entry(learner).or_default().insert(data.rank, data);
+    }
+
     /// A vote on an invalid certificate must be for a child of the signer's last vote, or of an ancestor from which
     /// the signer voted for every block. Otherwise the parent could be committed with too few shards, or conflict
     /// with a lock that the signer has not verified.
@@ -28,7 +34,11 @@ impl SignatureMonitor {
             }
             is_ancestor && vote == parent
         });
-        require_condition(continues_votes, || {
+        let is_learned = self.learned_blocks.get(&signer).and_then(|blocks| blocks.get(&parent.rank))
+            == Some(parent)
+            && (self.votes.get(&signer).and_then(|votes| votes.range(..rank).next_back()))
+                .is_none_or(|(last_rank, _)| *last_rank < parent.rank);
+        require_condition(continues_votes || is_learned, || {
             format!("validator {signer} voted at rank {rank} on an invalid certificate")
         })
     }

@@ -177,7 +177,14 @@ impl Forger<'_> {
         let proposal = Proposal { block, shards: Vec::new(), signature, timeout_certificate };
         let address_proposal = |recipient| {
             let shards = self.draw_shards(&sets, recipient);
-            (Peer::Validator(recipient), Message::Proposal(Proposal { shards, ..proposal.clone() }))
+            let proposal = Proposal { shards, ..proposal.clone() };
+            let is_bundled = self.generator.random_ratio(1, 12);
+            let message = if is_bundled {
+                Message::ProposalBundle(vec![proposal])
+            } else {
+                Message::Proposal(proposal)
+            };
+            (Peer::Validator(recipient), message)
         };
         recipients.into_iter().map(address_proposal).collect()
     }
