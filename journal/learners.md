@@ -1,0 +1,27 @@
+# Asking only a quorum and a margin for votes
+
+## Problem
+
+A follower's block is a wake-up, a direct write, an fsync, a signature and a send, with cold caches. On 4 cores with game traffic on a disk, the voting threads' time was 40% kernel, 7% signing,
+7% pairings, 10% the allocator and the rest in no function above 1%. [Earlier work](validator-resources.md) found no local change worth more than 2%. Only fewer votes can gain more, and 32 of 99 are never needed.
+
+## Options
+
+| Option | Decision |
+|---|---|
+| The leader delays ordinary proposals and sends several at once | The recipients would still sign, fsync and reply. |
+| The others get no blocks until the turn ends | Their reads would be seconds behind, and all would repair their shards. |
+| A learner defers certificates without a vote, and verifies one when it is asked again | That needs a second kind of deferral, and 29 pairing checks at each fallback and at each turn's end. |
+| **A learner records each block as a vote that was lost** | Chosen. The voting rules and the safety argument stay as they are. |
+
+## Wrong first versions
+
+- **The fallback came after twice the previous block's voting time.** Five hostile voters could then double each block's time without ever causing one. It now follows the turn's first three blocks, which all validators vote on.
+- **A late voter counted as faulty until its vote arrived.** That vote restored it, so the same five could cause every fallback. Lateness now counts for the whole turn.
+- **Hostile leaders had learners.** Bundles bypassed the code that edits or drops their proposals, and a scripted attack no longer took place. They now send to all, so their turns gain nothing.
+- **Signers were remembered for 64 blocks.** A learner would be unproven after one turn, and the voters would never change. It is now 200 blocks, and one unproven validator votes in each block.
+
+## The fsync's delegation
+
+On one saturated core every fsync takes over 30 ms, nearly all of it in the run queue. That started the [delegation](fsync-method.md#the-writeback-throttle) that is meant for a throttled disk. Its thread switches
+and two reads of `schedstat` per vote were about 4% of the core, or a tenth of the validators' time. The 30 ms now exclude the wait for a core, and the file stays open. The case of 24 networks on one disk was not run again.
