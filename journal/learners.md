@@ -19,7 +19,7 @@ A follower's block is a wake-up, a direct write, an fsync, a signature and a sen
 - **The fallback came after twice the previous block's voting time.** Five hostile voters could then double each block's time without ever causing one. It now follows the turn's first three blocks, which all validators vote on.
 - **A late voter counted as faulty until its vote arrived.** That vote restored it, so the same five could cause every fallback. Lateness now counts for the whole turn.
 - **Hostile leaders had learners.** Bundles bypassed the code that edits or drops their proposals, and a scripted attack no longer took place. They now send to all, so their turns gain nothing.
-- **Signers were remembered for 64 blocks.** A learner would be unproven after one turn, and the voters would never change. It is now 200 blocks, and one unproven validator votes in each block.
+- **Signers were remembered for 64 blocks.** A learner would be unproven after one turn, and the voters would never change. It is now 200 blocks in networks with learners, and one unproven validator votes in each block.
 
 ## The fsync's delegation
 

@@ -38,6 +38,12 @@ const MAX_SHARD_BYTES: usize = 64 << 10;
 /// Distant validators answer at very different times, and share no cores. So all of them vote.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(2);
 
+/// Whether honest leaders select learners in a network of this size and round trip.
+pub(crate) fn has_network_learners(context: &Context) -> bool {
+    context.committee.get_validator_count() >= MIN_VALIDATOR_COUNT
+        && context.timing.get_round_trip() <= MAX_ROUND_TRIP
+}
+
 #[derive(Clone, Copy, Default)]
 struct Follower {
     is_learner: bool,
@@ -83,11 +89,10 @@ impl Learners {
         let shard_bytes =
             block.sum_weighted_sizes(committee) / usize::from(committee.get_parameters().data_shards);
         let has_learners = context.allows_learners
-            && validator_count >= MIN_VALIDATOR_COUNT
+            && has_network_learners(context)
             && block.rank.step > FULL_STEP_COUNT
             && self.fallback_count < MAX_FALLBACK_COUNT
-            && shard_bytes <= MAX_SHARD_BYTES
-            && context.timing.get_round_trip() <= MAX_ROUND_TRIP;
+            && shard_bytes <= MAX_SHARD_BYTES;
         let spare_count = validator_count - committee.get_quorum();
         let max_learner_count = if has_learners { spare_count - validator_count / MARGIN_DIVISOR } else { 0 };
         validator_count - max_learner_count * remaining_count.min(RAMP_BLOCK_COUNT) / RAMP_BLOCK_COUNT

@@ -7,6 +7,7 @@ use crate::deferral::Deferral;
 use crate::draft::Pools;
 use crate::effects::Volatile;
 use crate::interface::{Event, TimeoutCause, Violation};
+use crate::learners::has_network_learners;
 use crate::proposal_delays::ProposalDelays;
 use crate::proposer::{Proposer, find_next_rank};
 use crate::serving::{self};
@@ -257,7 +258,7 @@ impl Replica {
         let is_established = block.rank.step
             > (2 * BURST_BLOCK_COUNT).min(self.context.committee.get_parameters().epoch_length - 1);
         if is_established || block.rank.view.epoch.0 == 0 {
-            self.signer_history.record_block(block);
+            self.signer_history.record_block(block, has_network_learners(&self.context));
         }
         self.pools.round_checks.record_block(&self.context, block);
         self.pacemaker.record_proposal(block.rank.step);
