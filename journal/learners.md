@@ -25,3 +25,16 @@ A follower's block is a wake-up, a direct write, an fsync, a signature and a sen
 
 On one saturated core every fsync takes over 30 ms, nearly all of it in the run queue. That started the [delegation](fsync-method.md#the-writeback-throttle) that is meant for a throttled disk. Its thread switches
 and two reads of `schedstat` per vote were about 4% of the core, or a tenth of the validators' time. The 30 ms now exclude the wait for a core, and the file stays open. The case of 24 networks on one disk was not run again.
+
+## Results
+
+Three healthy networks ran at the same time on the same 4 cores of a busy host, on a disk, at 20,000 records/s and an interval of 50 ms, for 10 s. The build had the first version's fallback.
+
+| Build | CPU per block (ms) | p50 (ms) | p99 (ms) |
+|---|---|---|---|
+| Before | 47.6 | 143 | 417 |
+| Staggered checks, the delegation's fix and other work since | 42.5 | 121 | 273 |
+| And learners | 40.4 | 129 | 271 |
+
+That is one run, and 5% where the prototype had 9 to 13%. On cores that tests saturated there was no gain (49.5 ms for both). The guess is that noisy voting times use up a turn's fallbacks.
+In the simulator, 150 of 170 blocks or more have at most 71 followers that vote.
