@@ -38,3 +38,12 @@ Three healthy networks ran at the same time on the same 4 cores of a busy host, 
 
 That is one run, and 5% where the prototype had 9 to 13%. On cores that tests saturated there was no gain (49.5 ms for both). The guess is that noisy voting times use up a turn's fallbacks.
 In the simulator, 150 of 170 blocks or more have at most 71 followers that vote.
+
+The same build ran `hostile` on one core each, side by side on tmpfs, at an interval of 80 ms for 15 s. Learners lower the CPU time. Two runs show no gain in the p99, and the leader's retained shards probably cost the memory.
+
+| Seed | CPU per block (ms), without and with | p50 (ms) | p99 (ms) | Memory (MiB) |
+|---|---|---|---|---|
+| 5 | 42.5, 37.5 | 164, 157 | 555, 481 | 176, 181 |
+| 7 | 38.1, 35.7 | 158, 155 | 207, 325 | 165, 185 |
+
+A block still costs about twice the floor's 14 to 18 ms. The idle network and its writes were not measured.

@@ -50,3 +50,8 @@ They take about 1.8 ms per validator and round, or 0.06 cores, and are already s
 | `2f + 1` validators check each round | Sound, but it saves only a third, and a voter could store a false entry. |
 | An AVX-512 IFMA pairing for BLS12-381 | By the gain on BN254, an estimated 0.02 cores, for several hundred lines of arithmetic. |
 | Cancelling the idle thread's check at the fallback | On a saturated core the profile had 5.6% in that thread and 3.9% in the voting threads' checks, so some ran twice. Worth trying. |
+
+## A test at its bound
+
+Against `raise_deadlines` with five producers, seed 1 had a p99 of 0.91 s before this change and 1.03 s after it, with a bound of 1 s. That case [already exceeded 1 s](scarce-cores.md#raised-deadlines) in about one seed of five.
+Seeds 2 to 5 had 0.57 to 0.74 s before and 0.61 to 0.66 s after; seed 7 had 1.31 s after, and was not run before. The cause of the difference was not isolated.
