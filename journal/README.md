@@ -20,6 +20,8 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 - [timers-across-machines](timers-across-machines.md): Timers that follow the round trip time
 - [distant-sites-and-large-meshes](distant-sites-and-large-meshes.md): A standby leader against slow start, keepalive probes of a mesh, and the restart after a power loss; one-core leaders of 1,000 validators
 - [batch-pacing](batch-pacing.md): When the producer seals a batch
+- [leader-change-cost](leader-change-cost.md): Shorter failed turns, and changes of leader under overload, on slow disks and on full uplinks
+- [staggered-checks](staggered-checks.md): Commit checks at different times, and the end of an epoch
 
 ## The cost of a block
 
@@ -34,6 +36,10 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 - [allocator](allocator.md): The allocator and the release profile
 - [peer-connections](peer-connections.md): Connecting 4,950 pairs of validators cheaply
 - [peer-rate-limits](peer-rate-limits.md): Bounding what one peer can cost a node
+- [learners](learners.md): Asking only a quorum and a margin for votes
+- [block-interval](block-interval.md): The default interval for 1, 2 and 4 cores
+- [game-traffic](game-traffic.md): Why game traffic was slow: draws on hot keys
+- [many-networks](many-networks.md): 32 networks on 32 cores: sessions and the disk
 
 ## Storage and recovery
 
@@ -43,6 +49,9 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 - [erasure-engine](erasure-engine.md): The erasure coder's memory and speed
 - [validator-recovery](validator-recovery.md): Repair and reads beside voting
 - [long-runs](long-runs.md): Latency and memory over 30 minutes under `chaos`
+- [segments-and-checkpoints](segments-and-checkpoints.md): Sealed segments, starts and joins from a checkpoint
+- [retention](retention.md): Keeping a data directory within a size
+- [catching-up](catching-up.md): Many validators that return together
 
 ## Beacon and draws
 
@@ -71,6 +80,11 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 - [filtered-reads](filtered-reads.md): The index for reads by `key` and `kind`
 - [shared-scans](shared-scans.md): Serving thousands of filtered streams from one pass over the log
 - [freshness](freshness.md): How a restarted validator proves that it has every confirmed record
+- [load-shedding](load-shedding.md): Refusing writes under overload
+- [gateway-game-load](gateway-game-load.md): The gateway under game traffic
+- [validator-reads](validator-reads.md): What a read costs a validator
+- [read-priorities](read-priorities.md): Reads on a busy core
+- [prefix-and-descending-reads](prefix-and-descending-reads.md): `key_prefix` and `order=desc`
 
 ## Processes and machines
 
@@ -82,6 +96,8 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 - [multi-machine-control](multi-machine-control.md): Controlling one network on several machines
 - [thousand-validators](thousand-validators.md): 1,000 validators on 100 machines
 - [thousand-validators-on-one-machine](thousand-validators-on-one-machine.md): Connections without a mesh: the dial window and the forecast of turns
+- [joining-machines](joining-machines.md): One command for a network on many machines, and Nomad
+- [launch-on-many-machines](launch-on-many-machines.md): What made such a launch quadratic
 
 ## Testing an app
 
@@ -99,6 +115,9 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 - [sdk-design](sdk-design.md): Bulk writes, 64-bit integers, retries and process lifetime in the SDKs
 - [csharp-sdk](csharp-sdk.md): A C# SDK on the standard library, and one set of conformance cases for all SDKs
 - [build-time](build-time.md): The time of a build from source, and the packages
+- [trace-assumptions](trace-assumptions.md): Facts that only the app knows, and why findings are proven without them
+- [trace-cost](trace-cost.md): The trace's cost under game traffic
+- [read-lag](read-lag.md): The fault `lag_reads`
 
 ## Checking Wildgate
 
