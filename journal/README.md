@@ -21,7 +21,7 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 - [distant-sites-and-large-meshes](distant-sites-and-large-meshes.md): A standby leader against slow start, keepalive probes of a mesh, and the restart after a power loss; one-core leaders of 1,000 validators
 - [batch-pacing](batch-pacing.md): When the producer seals a batch
 - [leader-change-cost](leader-change-cost.md): Shorter failed turns, and changes of leader under overload, on slow disks and on full uplinks
-- [staggered-checks](staggered-checks.md): Commit checks at different times, and the end of an epoch
+- [staggered-checks](staggered-checks.md): Commit checks at different times, and the end of an epoch; reverted
 
 ## The cost of a block
 
@@ -36,7 +36,7 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 - [allocator](allocator.md): The allocator and the release profile
 - [peer-connections](peer-connections.md): Connecting 4,950 pairs of validators cheaply
 - [peer-rate-limits](peer-rate-limits.md): Bounding what one peer can cost a node
-- [learners](learners.md): Asking only a quorum and a margin for votes
+- [learners](learners.md): Asking only a quorum and a margin for votes; reverted
 - [block-interval](block-interval.md): The default interval for 1, 2 and 4 cores
 - [game-traffic](game-traffic.md): Why game traffic was slow: draws on hot keys
 - [many-networks](many-networks.md): 32 networks on 32 cores: sessions and the disk
@@ -117,6 +117,7 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 - [build-time](build-time.md): The time of a build from source, and the packages
 - [trace-assumptions](trace-assumptions.md): Facts that only the app knows, and why findings are proven without them
 - [trace-cost](trace-cost.md): The trace's cost under game traffic
+- [explore-on-new-apps](explore-on-new-apps.md): `explore` on 27 defects of two apps that it was not built for
 - [read-lag](read-lag.md): The fault `lag_reads`
 
 ## Checking Wildgate

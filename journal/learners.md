@@ -1,5 +1,7 @@
 # Asking only a quorum and a margin for votes
 
+**Not in the product.** It was built in `fcf9a45b`, and is reverted until [one test passes](block-interval.md#decision).
+
 ## Problem
 
 A follower's block is a wake-up, a direct write, an fsync, a signature and a send, with cold caches. On 4 cores with game traffic on a disk, the voting threads' time was 40% kernel, 7% signing,

@@ -77,7 +77,6 @@ impl Participant {
     pub fn set_hostility(&mut self, hostility: Hostility) {
         if !hostility.behaviors.is_empty() {
             self.mark_key_shared();
-            self.disable_learners();
         }
         self.stages.retain(|behavior, _| hostility.behaviors.contains(behavior));
         for &behavior in &hostility.behaviors {
@@ -97,11 +96,6 @@ impl Participant {
     /// See [`Replica::record_fsync`].
     pub fn record_fsync(&mut self, end_time: Duration, duration: Duration) {
         self.replica.record_fsync(end_time, duration);
-    }
-
-    /// Call before any code edits or drops this validator's proposals, since bundles would bypass it.
-    pub fn disable_learners(&mut self) {
-        self.replica.disable_learners();
     }
 
     pub fn has_behavior(&self, behavior: Behavior) -> bool {

@@ -25,8 +25,6 @@ pub(crate) struct Context {
     pub schedule: Schedule,
     /// The validators that are known to be unreachable.
     pub disconnected: BTreeSet<ValidatorIndex>,
-    /// See `Replica::disable_learners`.
-    pub allows_learners: bool,
 }
 
 impl Context {

@@ -21,7 +21,6 @@ use crate::batch_pool::BatchPool;
 use crate::budgets::Budgets;
 use crate::certificates::Certificates;
 use crate::chain::ChainState;
-use crate::commit_checks::CommitChecks;
 use crate::context::Context;
 use crate::deferral::Deferral;
 use crate::draft::Pools;
@@ -48,8 +47,6 @@ use crate::voter::{HeldProposal, Voter};
 #[expect(clippy::large_enum_variant, reason = "nearly all are proposals")]
 enum ViewMessage {
     Proposal(Proposal),
-    /// From the current leader.
-    ProposalBundle(Vec<Proposal>),
     Timeout {
         sender: ValidatorIndex,
         view: View,
@@ -71,7 +68,6 @@ pub struct Replica {
     view: ViewTracker,
     pacemaker: Pacemaker,
     deferral: Deferral,
-    commit_checks: CommitChecks,
     voter: Voter,
     /// Present only while this validator leads.
     proposer: Option<Box<Proposer>>,
@@ -104,7 +100,6 @@ impl Replica {
             view: ViewTracker::default(),
             pacemaker: Pacemaker::new(now.elapsed, index),
             deferral: Deferral::default(),
-            commit_checks: CommitChecks::new(now.elapsed),
             voter: Voter::default(),
             proposer: (leader == index).then(|| Box::new(Proposer::new(now.elapsed))),
             held: HeldProposal::default(),
@@ -132,7 +127,6 @@ impl Replica {
                 leader,
                 schedule,
                 disconnected: BTreeSet::new(),
-                allows_learners: true,
             },
         };
         replica.update_view(None);
@@ -195,11 +189,6 @@ impl Replica {
     /// Call after each fsync that had records to write. `end_time` is a `Now::elapsed`.
     pub fn record_fsync(&mut self, end_time: Duration, duration: Duration) {
         self.slow_disk.record_fsync(end_time, duration);
-    }
-
-    /// From now on, this validator sends each of its proposals to all validators, and no bundles.
-    pub fn disable_learners(&mut self) {
-        self.context.allows_learners = false;
     }
 
     pub fn take_output(&mut self) -> Output {

@@ -178,14 +178,6 @@ impl Safety {
         parent_rank: Rank,
         effects: &mut Effects,
     ) -> Result<Volatile<Vote>, VoteRefusal> {
-        self.record_vote(data, parent_rank)?;
-        self.persist_state(effects);
-        let signature = self.signer.sign_share(&data.hash_message(&self.committee));
-        Ok(Volatile::new(Vote { data, signature }))
-    }
-
-    /// Applies the voting rules. Without `sign_vote`, the result is that of a vote that was lost, so it need not be durable.
-    pub fn record_vote(&mut self, data: VoteData, parent_rank: Rank) -> Result<(), VoteRefusal> {
         self.check_recovery()?;
         self.check_rank(data.rank)?;
         self.check_lock(parent_rank)?;
@@ -196,7 +188,9 @@ impl Safety {
         }
         self.modify_state().last_voted = data.rank;
         self.last_vote = Some(data);
-        Ok(())
+        self.persist_state(effects);
+        let signature = self.signer.sign_share(&data.hash_message(&self.committee));
+        Ok(Volatile::new(Vote { data, signature }))
     }
 
     fn check_recovery(&self) -> Result<(), VoteRefusal> {

@@ -12,8 +12,6 @@ pub(crate) enum Timer {
     Retransmission,
     Proposal,
     ProposalResend,
-    /// The leader asks its learners for votes.
-    VoteFallback,
     /// The leader uses the shares of validators that signed no recent certificate.
     ShareReserve,
     /// The leader replaces a refused proposal.
@@ -24,8 +22,6 @@ pub(crate) enum Timer {
     StatusResend,
     /// The validator verifies a new beacon round.
     RoundCheck,
-    /// The validator verifies a commit proof among its deferred certificates.
-    CommitCheck,
 }
 
 pub(crate) struct Timers {

@@ -26,14 +26,6 @@ impl Replica {
                 self.handle_proposal_sync_info(sender, &proposal)?;
                 return Ok(Some(ViewMessage::Proposal(proposal)));
             }
-            (Peer::Validator(sender), Message::ProposalBundle(proposals)) => {
-                if let Some(Proposal { block, .. }) =
-                    proposals.iter().find(|proposal| proposal.block.proposer != sender)
-                {
-                    return Err(Violation::NotLeader(block.rank));
-                }
-                return Ok((sender == self.context.leader).then_some(ViewMessage::ProposalBundle(proposals)));
-            }
             (Peer::Validator(sender), Message::Timeout(Timeout { view, signature, sync_info })) => {
                 if view > self.context.view && self.may_check(sender) {
                     self.handle_sync_info(peer, &sync_info)?;

@@ -2,7 +2,6 @@
 
 mod beacon;
 mod budgets;
-mod epoch_end;
 mod fixture;
 mod leading;
 mod startup;

@@ -67,7 +67,8 @@ impl Forger<'_> {
         recipients
             .retain(|&index| index == self.target.get_index() || self.generator.random_bool(probability));
         if !is_real && self.generator.random_ratio(9, 10) {
-            recipients.retain(|index| traffic.last_votes.get(index) == Some(&vote.block));
+            let is_deferrable = !vote.is_at_epoch_end(traffic.committee.get_parameters().epoch_length);
+            recipients.retain(|index| is_deferrable && traffic.last_votes.get(index) == Some(&vote.block));
         }
         recipients
     }
@@ -177,14 +178,7 @@ impl Forger<'_> {
         let proposal = Proposal { block, shards: Vec::new(), signature, timeout_certificate };
         let address_proposal = |recipient| {
             let shards = self.draw_shards(&sets, recipient);
-            let proposal = Proposal { shards, ..proposal.clone() };
-            let is_bundled = self.generator.random_ratio(1, 12);
-            let message = if is_bundled {
-                Message::ProposalBundle(vec![proposal])
-            } else {
-                Message::Proposal(proposal)
-            };
-            (Peer::Validator(recipient), message)
+            (Peer::Validator(recipient), Message::Proposal(Proposal { shards, ..proposal.clone() }))
         };
         recipients.into_iter().map(address_proposal).collect()
     }

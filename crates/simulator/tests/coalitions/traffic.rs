@@ -34,8 +34,6 @@ pub struct Traffic {
     timeouts: BTreeMap<View, Shares>,
     /// The validators that were sent their valid shard of each batch of a block.
     shard_holders: BTreeSet<(Digest, ValidatorIndex)>,
-    /// The validators that were sent a block in a bundle.
-    learners: BTreeSet<(Digest, ValidatorIndex)>,
 }
 
 impl Traffic {
@@ -53,7 +51,6 @@ impl Traffic {
             votes: BTreeMap::new(),
             timeouts: BTreeMap::new(),
             shard_holders: BTreeSet::new(),
-            learners: BTreeSet::new(),
         }
     }
 
@@ -61,14 +58,6 @@ impl Traffic {
         match (sender, message) {
             (Peer::Validator(sender), Message::Proposal(proposal)) => {
                 self.record_proposal(sender, recipient, proposal)
-            }
-            (Peer::Validator(sender), Message::ProposalBundle(proposals)) => {
-                for proposal in proposals {
-                    self.record_proposal(sender, recipient, proposal);
-                    let hash = proposal.block.compute_hash();
-                    self.last_votes.insert(recipient, hash);
-                    self.learners.insert((hash, recipient));
-                }
             }
             (Peer::Validator(sender), Message::Vote(vote)) => {
                 self.record_vote(sender, vote.data.block, vote.signature)
@@ -186,17 +175,6 @@ impl Traffic {
         Ok(())
     }
 
-    /// The hostile validators, the block's voters, and its learners that have their shards.
-    fn count_supporters(&self, hash: Digest) -> usize {
-        let is_supporter = |&validator: &ValidatorIndex| {
-            validator.0 < self.hostile_count
-                || self.votes.get(&hash).is_some_and(|votes| votes.contains_key(&validator))
-                || (self.learners.contains(&(hash, validator))
-                    && self.shard_holders.contains(&(hash, validator)))
-        };
-        self.committee.list_validators().filter(is_supporter).count()
-    }
-
     fn check_ancestors(&self, certified: &VoteData, committed: Option<VoteData>) -> Result<(), String> {
         let rank = certified.rank;
         if let Some(committed) = committed {
@@ -209,12 +187,8 @@ impl Traffic {
                 ));
             }
         }
-        if certified.height > Height(1)
-            && self.count_supporters(certified.parent) < self.committee.get_quorum()
-        {
-            return Err(format!(
-                "the parent of certified rank {rank} has fewer than n - 2f honest voters and learners"
-            ));
+        if certified.height > Height(1) && self.find_certificate(certified.parent).is_none() {
+            return Err(format!("the parent of certified rank {rank} has fewer than n - 2f honest voters"));
         }
         Ok(())
     }

@@ -5,7 +5,6 @@ mod checkpoints;
 mod draws;
 mod forged_views;
 mod grinding;
-mod learners;
 mod pacemaker;
 mod peer_input;
 mod random_forgeries;
