@@ -39,4 +39,4 @@ The checker had moved that work, and made it quadratic: each draw was compared w
 | Count the later records as unchecked | Every run under game traffic would be inconclusive. |
 | **One suspected finding for the key, and no later comparison** | Chosen, above 8,192 stored draws. Without `scope`, no bet on a key with three draws can be proven late anyway. It gives up proving a later redraw on that key. |
 
-`bench --workload game` now puts its draws on the tables' keys.
+`bench --workload game` now puts its draws on the tables' keys. With it, 0.4.0 shows the outside figures: 3.5 cores and 771 MiB with readers on 4 cores, 1.74 cores and 594 MiB on 2, and a growing backlog on one.

@@ -49,3 +49,14 @@ The same build ran `hostile` on one core each, side by side on tmpfs, at an inte
 | 7 | 38.1, 35.7 | 158, 155 | 207, 325 | 165, 185 |
 
 A block still costs about twice the floor's 14 to 18 ms. The idle network and its writes were not measured.
+
+## Review
+
+A second reader found no fault in safety or liveness, here or in the [staggered checks](staggered-checks.md). The default seeds have 4 to 10 validators and so no learners. With learners forced on,
+all invariants held in 13,000 such seeds and 1,500 at 19 validators, and as built in 260 at 52. Before the two changes return:
+
+- Make the threshold of 50 validators a setting of the simulator.
+- The check of durability counts a block that was merely sent in a bundle, so a learner that drops its shards passes `arbitrary_messages_break_no_invariant`. It must count stored blocks.
+- In `forged_chain.rs`, learners lack the forged chain's parent, so only 68 of 99 validators defer it. With all of them the stall is 0.71 s instead of 0.61 s.
+- A higher certificate with a forged parent can displace the commit's own in a producer's sync info, and a learner in an older view drops bundles. Both then wait for the slow path.
+- A healed validator leads without learners until it restarts. The argument for durability must also cover a learned parent, which the child's vote fsyncs.

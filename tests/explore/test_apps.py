@@ -9,7 +9,8 @@ import pytest
 
 from measure_apps import compile_tournament, measure_case, start_wildgate
 
-BINARY = Path(shutil.which(os.environ.get("WILDGATE_BINARY") or "wildgate")).resolve()
+BINARY_NAME = os.environ.get("WILDGATE_BINARY") or "wildgate"
+BINARY = Path(shutil.which(BINARY_NAME) or BINARY_NAME).resolve()
 
 
 @pytest.mark.parametrize("case", ["shop/none", "cup/none"])

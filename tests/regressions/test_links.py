@@ -84,9 +84,10 @@ def test_backlog_never_drains_slow_uplink(stack, create_cluster, extra_time_s):
     assert bench.poll() is None
 
 
-def test_backlog_persists_near_uplink_capacity(stack, create_cluster):
-    """With its recovery shards, the load would take 14.5 of the uplink's 20 Mbit/s."""
-    cluster = start_with_slow_uplink(create_cluster, "20mbit", validator_count=10)
+@pytest.mark.parametrize("rate", ["20mbit", pytest.param("4mbit", marks=pytest.mark.open_bug("the backlog persists"))])
+def test_backlog_persists_near_uplink_capacity(stack, create_cluster, rate):
+    """The load takes about 3 Mbit/s, and would take 14.5 with its recovery shards."""
+    cluster = start_with_slow_uplink(create_cluster, rate, validator_count=10)
     create_backlog(stack, cluster, paused_validator_count=4)
     require_setup(wait_until(lambda: cluster.heal_faults().status == 200, 120, 1), "the pause did not end")
     time.sleep(100)
