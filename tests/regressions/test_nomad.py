@@ -13,7 +13,7 @@ from harness.conditions import require_setup, wait_until
 from harness.connections import send_request
 from harness.fleet import APP_COMMAND, TOKEN_VARIABLE, Fleet, wait_for_exits
 from harness.namespaces import run_ip_commands
-from harness.processes import list_process_tree, run_tool, send_signal, start_process
+from harness.processes import list_process_tree, run_process, run_tool, send_signal, start_process
 
 pytestmark = pytest.mark.needs("root", "nomad", "setpriv")
 
@@ -112,6 +112,10 @@ def cluster(stack, tmp_path, public_directory):
     return NomadCluster(stack, tmp_path, public_directory)
 
 
+def is_gateway(pid):
+    return "gateway-http" in run_process("sh", "-c", f"cat /proc/{pid}/task/*/comm").stdout
+
+
 def test_runs_share_a_cluster_and_remove_their_jobs(cluster):
     runs = [cluster.start_run(CLIENT_COUNT) for _ in range(3)]
     networks = [run.read_network() for run in runs]
@@ -122,7 +126,10 @@ def test_runs_share_a_cluster_and_remove_their_jobs(cluster):
 
     # Nomad restarts a task that is killed, and it joins again with its data.
     join_pids = cluster.list_join_pids()
-    send_signal(list_process_tree(join_pids[0]), signal.SIGKILL)
+    # A gateway's machine takes its part of the trace with it, which rightly makes the run inconclusive.
+    trees = [tree for tree in map(list_process_tree, join_pids) if not any(map(is_gateway, tree))]
+    assert len(trees) == len(join_pids) - len(networks)
+    send_signal(trees[0], signal.SIGKILL)
     assert wait_until(lambda: set(cluster.list_join_pids()) - set(join_pids), 60)
     for index, network in enumerate(networks):
         network.assert_command("status", "--wait", "60s")

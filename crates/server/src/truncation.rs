@@ -1,12 +1,16 @@
 //! Responses whose connection is closed before the end of their body.
 
 use std::io::ErrorKind;
+use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::http::header;
 use axum::response::Response;
 use futures::{StreamExt, TryFutureExt, stream};
 use wildgate_trace::FaultId;
+
+/// A new connection is not writable until the poller has run, which one yield does not ensure.
+const FLUSH_DELAY: Duration = Duration::from_millis(20);
 
 /// Marks a response whose last bytes are not sent. Its `Content-Length` stays that of the whole body.
 #[derive(Clone, Copy)]
@@ -34,7 +38,7 @@ pub(crate) fn apply_truncation(mut response: Response) -> Response {
             axum::body::to_bytes(body, length).map_ok(move |bytes| bytes.slice(..length - missing_bytes));
         let failure = async {
             // hyper flushes only when the body is pending.
-            tokio::task::yield_now().await;
+            tokio::time::sleep(FLUSH_DELAY).await;
             Err(axum::Error::new(std::io::Error::from(ErrorKind::ConnectionAborted)))
         };
         Body::from_stream(stream::once(prefix).chain(stream::once(failure)))
