@@ -443,7 +443,7 @@ impl DrawTable {
         let pending_positions = BTreeSet::from_iter(&end.response.pending_positions);
         let is_plain_page = matches!(exchange.node, Node::Gateway(_))
             && exchange.target.route == Route::Draws
-            && (exchange.target.key.is_none()
+            && (exchange.target.get_key().is_none()
                 && exchange.target.kind.is_none()
                 && exchange.request.operation.is_none());
         for key in self.list_packs(read.positions.clone()) {

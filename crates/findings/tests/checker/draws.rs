@@ -407,3 +407,13 @@ fn key_with_overlapping_hands_under_load_has_one_suspected_finding_and_its_ids_a
     findings.sort_by_key(|(_, _, positions)| positions[0]);
     assert_eq!(findings, [(Suspected, Redraw, vec![10_004]), (Proven, RepeatedDrawId, vec![11_998, 12_000])]);
 }
+
+#[test]
+fn page_with_a_key_prefix_does_not_show_that_the_draws_of_other_keys_are_ready() {
+    let mut trace = Trace::new();
+    trace.save_record(create_draw("a", 2));
+    trace.serve_read("/v1/draws?key_prefix=other", 0..1, &[]);
+    trace.advance_time(500);
+    trace.save_record(create_bet("t", 1));
+    assert_eq!(trace.exit_app(), [(Proven, BetAfterDraw, vec![0, 1])]);
+}
