@@ -20,7 +20,7 @@ No rule on blocks alone can be sound, since the same blocks can commit before or
 
 **An operator stores a round before it signs it, and a cutoff is at least the answers of two operators.** A value needs two signers, and any two answers include one.
 A query has the commit's age on the writer's monotonic clock, so the operator compares two times of its own clock, and a message's delay only makes a draw late.
-`docs/beacon.md` has the protocol. The type `StoredRound` enforces the first half: only the log creates one, and the only call of the signer requires it.
+`crates/beacon/README.md` has the protocol. The type `StoredRound` enforces the first half: only the log creates one, and the only call of the signer requires it.
 
 ## Options
 

@@ -26,7 +26,7 @@ These were compared by calculation, for 100 validators. Only the last was built.
 
 ## Decision
 
-[The rules](../docs/transport.md#rate-limits) are two token buckets per peer, and one for handshakes.
+[The rules](../crates/transport/README.md#rate-limits) are two token buckets per peer, and one for handshakes.
 
 - **Work.** A leader sends to `n` peers from one thread, so it cannot give one of them more than 1/`n` of a core's output. The
   same share is therefore safe as a limit at any block rate and payload, and `f` peers together get a third of a core.

@@ -5,6 +5,8 @@
 //! export is an audit with an output, so an export is never produced from unverified data.
 //!
 //! All functions block. `Err` means that nothing could be checked; a broken promise is an `Ok` report.
+//!
+#![doc = include_str!("../README.md")]
 
 mod app_findings;
 mod chain;

@@ -1,4 +1,4 @@
-//! Gets the cutoffs of saved draws from the operators. See `docs/beacon.md` and `journal/cutoffs-from-operators.md`.
+//! Gets the cutoffs of saved draws from the operators. See `crates/beacon/README.md` and `journal/cutoffs-from-operators.md`.
 //!
 //! Invariant: an operator stores a round before it signs it, and a cutoff is at least the answers of two operators.
 //!

@@ -1,5 +1,7 @@
 //! The rules of the randomness beacon: round times, entry validation, the state at each height, and
 //! draws. There is no IO and no clock here; `docs/formats.md` specifies every result byte by byte.
+//!
+#![doc = include_str!("../README.md")]
 
 mod chain_clock;
 mod clock_return;

@@ -1,4 +1,6 @@
 //! Offers open-loop load through a gateway's HTTP API, checks every answer, and measures the network.
+//!
+#![doc = include_str!("../README.md")]
 
 mod chain;
 mod checks;

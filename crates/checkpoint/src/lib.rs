@@ -1,7 +1,7 @@
 //! Keeps the start of a validator or a gateway independent of its log's length.
 //!
 //! A node seals its log in segments and stores the state at their end, joins from its peers' checkpoint if it has no
-//! usable log, and restores, scrubs and removes its sealed history in the background. See `docs/storage.md`.
+//! usable log, and restores, scrubs and removes its sealed history in the background. See `crates/storage/README.md`.
 
 mod boundaries;
 mod fetcher;

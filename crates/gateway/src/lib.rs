@@ -3,6 +3,8 @@
 //! The client runs on the caller's runtime, where nothing else can delay a commit proof. The acceptor and the
 //! background tasks share a second runtime, each HTTP thread has its own, and reads of the log have two further ones.
 //! The path of a receipt waits for no disk write.
+//!
+#![doc = include_str!("../README.md")]
 
 mod activity;
 mod admission;

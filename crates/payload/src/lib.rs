@@ -1,7 +1,7 @@
 //! What is inside a batch: records, their compressed payload, and its erasure-coded shards.
 //!
 //! A producer calls [`parse_request_body`] and [`seal_batch`]. A reader calls [`restore_payload`] on
-//! `data_shards` verified shards, then [`decode_batch`]. `docs/storage.md` specifies the bytes.
+//! `data_shards` verified shards, then [`decode_batch`]. `crates/storage/README.md` specifies the bytes.
 
 mod batch;
 mod body;

@@ -1,7 +1,9 @@
 //! Runs the production consensus, producer and adversary code on a seeded clock, network and disk, and checks
-//! the invariants after every step. `docs/simulator.md` describes the model and its limits.
+//! the invariants after every step.
 //!
 //! [`simulate_seed`] runs a random scenario; a [`Cluster`] runs a scripted one; [`simulate_load`] predicts latency.
+//!
+#![doc = include_str!("../README.md")]
 
 mod chaos;
 mod checkers;

@@ -1,7 +1,9 @@
 //! One checksummed log per node directory: an append-only active file, and the sealed segments below it.
 //!
 //! [`Log`] is the only writer. [`LogReader`] reads the committed chain from any thread, or from another
-//! process. A [`Rotation`] seals segments. `docs/storage.md` specifies the format and the handling of damage.
+//! process. A [`Rotation`] seals segments.
+//!
+#![doc = include_str!("../README.md")]
 
 #[cfg(test)]
 extern crate self as wildgate_storage;

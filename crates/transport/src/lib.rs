@@ -9,6 +9,8 @@
 //!
 //! A sender writes to the socket itself, and one [`Poller`] reads all connections. Dials, handshakes and delayed
 //! frames are Tokio tasks.
+//!
+#![doc = include_str!("../README.md")]
 
 mod async_poller;
 mod backlog;

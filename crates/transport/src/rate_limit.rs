@@ -1,4 +1,4 @@
-//! How fast a node takes each peer's input, on the caller's clock. See `docs/transport.md`.
+//! How fast a node takes each peer's input, on the caller's clock. See `crates/transport/README.md`.
 //!
 //! Each limit is a token bucket, and belongs to one peer. It
 //! outlives that peer's connections. A peer above a limit is not read, but for the messages that `Backlog` takes.

@@ -1,4 +1,4 @@
-"""The frames of a `chain.log`, as `docs/storage.md` specifies them."""
+"""The frames of a `chain.log`, as `crates/storage/README.md` specifies them."""
 
 import itertools
 import struct

@@ -35,7 +35,7 @@ fn edit_file(path: &Path, edit_bytes: impl FnOnce(&mut Vec<u8>)) {
     fs::write(path, bytes).unwrap();
 }
 
-/// The offset of the last frame with `follows_fsync`, in the format of docs/storage.md. Damage after it looks torn.
+/// The offset of the last frame with `follows_fsync`, in the format of crates/storage/README.md. Damage after it looks torn.
 fn find_durable_offset(log: &[u8]) -> usize {
     let (mut offset, mut durable_offset) = (52, 0);
     while let Some(&[1..=u8::MAX, follows_fsync, ref body_size @ ..]) = log.get(offset..offset + 6) {
