@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinHandle;
 use wildgate_consensus::{Envelope, Now};
+use wildgate_node::timing_log::{self, Subject};
 use wildgate_node::{get_confirmed_time_ms, get_unix_time_ms};
 use wildgate_payload::{Request, SealError, SealedPayload, seal_compact_batch};
 use wildgate_producer::{BatchRounds, Producer, ProducerOutput, QueueAccess, SealedWrites, WriteQueue};
@@ -180,6 +181,7 @@ impl ClientDriver {
     }
 
     fn apply_output(&mut self, output: ProducerOutput<Reply>) {
+        timing_log::start_steps();
         let ProducerOutput { events, receipts, messages, seal_jobs, former_leaders, commit_times } = output;
         if let Some((file, times)) = self.clock_file.as_ref().zip(commit_times)
             && let Err(error) = file.write_commit_times(&times)
@@ -189,10 +191,13 @@ impl ClientDriver {
         for job in seal_jobs {
             let (committee, observer) = (self.committee.clone(), self.seal_observer.clone());
             let seal_requests = move |requests: &[Request]| {
+                timing_log::start_steps();
                 let sealed = seal_compact_batch(&committee, requests)?;
                 if let Some(observe) = observer.get() {
                     observe(requests, &sealed);
                 }
+                let count = requests.iter().map(|request| request.records.len()).sum();
+                timing_log::write_lines([Subject { kind: "seal", count, ..Subject::default() }]);
                 Ok(sealed)
             };
             self.sealing.push_back(tokio::task::spawn_blocking(|| job.seal_writes_with(seal_requests)));
@@ -202,10 +207,19 @@ impl ClientDriver {
             .for_each(|index| self.transport.discard_large_messages(Peer::Validator(index)));
         self.transport.credit_blocks(events.iter().map(ChainEvent::count_blocks).sum());
         events.into_iter().for_each(&mut self.observer);
+        timing_log::write_lines(receipts.chunk_by(|a, b| a.1.height == b.1.height).map(|group| Subject {
+            kind: "receipts",
+            height: group[0].1.height,
+            count: group.iter().map(|(_, receipt)| receipt.record_count as usize).sum(),
+            ..Subject::default()
+        }));
         send_receipts(receipts);
+        let subjects =
+            timing_log::start_sending(messages.iter().map(|item| (&item.message, item.recipients.len())));
         for Envelope { recipients, message } in messages {
             self.transport.multicast(recipients, &message);
         }
+        timing_log::write_lines(subjects);
         self.fetcher.set_base_timeout(self.producer.get_base_timeout());
         let status = self.producer.get_status();
         self.status.send_if_modified(|published| std::mem::replace(published, status) != status);

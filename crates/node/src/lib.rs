@@ -20,6 +20,7 @@ pub mod receipt_file;
 mod request_fault;
 pub mod role;
 pub mod shared_counters;
+pub mod timing_log;
 pub mod trace_buffer;
 pub mod tracer;
 mod wall_clock;

@@ -13,6 +13,7 @@ use wildgate_consensus::{
     ChainState, Envelope, GroupCommit, Input, Now, Output, Phase, ReplicaConfig, Restored,
 };
 use wildgate_node::heap::trim_heap;
+use wildgate_node::timing_log;
 use wildgate_node::{
     NodeConfig, NodeFaults, ThreadPriority, get_unix_time_ms, run_at_low_priority, run_at_priority,
 };
@@ -165,6 +166,7 @@ impl Driver {
             };
             let timeout = deadline.saturating_sub(self.start_time.elapsed());
             self.poller.poll_sockets(timeout).context("cannot poll the peers")?;
+            timing_log::start_steps();
             self.run_pass()?;
         }
         Ok(())
@@ -387,6 +389,7 @@ impl Driver {
     fn fsync_log(&mut self) -> anyhow::Result<()> {
         let (log, start_time) = (&self.validator.log, self.start_time.elapsed());
         let has_records = log.lock().count_volatile_bytes() > 0;
+        timing_log::record_step("fsync");
         match &mut self.fsync_client {
             Some(client) => client.fsync_log(log)?,
             None => log.lock().fsync_file()?,
@@ -417,6 +420,8 @@ impl Driver {
 
     fn send_envelopes(&self, envelopes: Vec<Envelope>) {
         let is_bulk = envelopes.iter().any(|envelope| has_bulk_segment(&envelope.message));
+        let subjects =
+            timing_log::start_sending(envelopes.iter().map(|item| (&item.message, item.recipients.len())));
         for Envelope { recipients, mut message } in envelopes {
             if let Message::ProbeReply { status, .. } = &mut message {
                 status.is_receiving =
@@ -424,6 +429,7 @@ impl Driver {
             }
             self.validator.transport.multicast(recipients, &message);
         }
+        timing_log::write_lines(subjects);
         // A long sync asks every validator in turn, and each would keep a segment's pages until its next trim.
         if is_bulk {
             trim_heap();

@@ -4,12 +4,11 @@
 //! done. A follower that waits for a core at its low priority would then keep the disk idle for everyone.
 //! See `journal/fsync-method.md`.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt as _;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use wildgate_node::timing_log::read_run_delay;
 use wildgate_storage::{Log, StorageError};
 
 /// Delegation costs two thread switches per vote, so it starts only after an fsync that waited this long for the disk,
@@ -24,8 +23,6 @@ pub(crate) struct FsyncClient {
     results: Receiver<Result<(), StorageError>>,
     delegation_end: Instant,
     was_slow: bool,
-    /// The follower thread's `schedstat`. On a busy core most fsyncs are slow, so it stays open.
-    statistics_file: Option<File>,
 }
 
 /// The leading thread's end.
@@ -36,38 +33,22 @@ pub(crate) struct FsyncServer {
 
 pub(crate) fn create_fsync_channel() -> (FsyncClient, FsyncServer) {
     let ((request_sender, requests), (result_sender, results)) = (sync_channel(1), sync_channel(1));
-    let client = FsyncClient {
-        requests: request_sender,
-        results,
-        delegation_end: Instant::now(),
-        was_slow: false,
-        statistics_file: None,
-    };
+    let client =
+        FsyncClient { requests: request_sender, results, delegation_end: Instant::now(), was_slow: false };
     (client, FsyncServer { requests, results: result_sender })
 }
 
 impl FsyncClient {
-    /// The total time that the calling thread has waited for a core; `None` if the kernel does not report it.
-    fn read_run_delay(&mut self) -> Option<Duration> {
-        if self.statistics_file.is_none() {
-            self.statistics_file = File::open("/proc/thread-self/schedstat").ok();
-        }
-        let mut buffer = [0; 64];
-        let byte_count = self.statistics_file.as_ref()?.read_at(&mut buffer, 0).ok()?;
-        str::from_utf8(&buffer[..byte_count]).ok()?.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
-    }
-
     /// Returns once `log` is durable.
     pub fn fsync_log(&mut self, log: &Mutex<Log>) -> Result<(), StorageError> {
-        let (start_time, start_delay) =
-            (Instant::now(), self.was_slow.then(|| self.read_run_delay()).flatten());
+        let (start_time, start_delay) = (Instant::now(), self.was_slow.then(read_run_delay).flatten());
         let result = if start_time < self.delegation_end {
             self.requests.send(()).expect("the server outlives the client");
             self.results.recv().expect("the server answers each request")
         } else {
             log.lock().fsync_file()
         };
-        let run_delay = start_delay.and_then(|start_delay| self.read_run_delay()?.checked_sub(start_delay));
+        let run_delay = start_delay.and_then(|start_delay| read_run_delay()?.checked_sub(start_delay));
         self.record_fsync(start_time, start_time.elapsed(), run_delay.unwrap_or_default());
         result
     }

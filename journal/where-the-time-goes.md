@@ -1,0 +1,55 @@
+# Where the time goes
+
+The main job is `bench --scenario scenarios/game.toml --workload game` for 60 s: 100 validators, 33 of them hostile, and 20,000 records/s with the data on a disk.
+It runs on one machine, so the "machines" below are the validators' processes. [Networks on many machines](where-the-time-goes-on-many-machines.md) have their own tables.
+
+## Method
+
+With `WILDGATE_LOG=debug`, each node logs the time, its thread's CPU time and its wait for a core at each step toward a message. `scripts/analyze_timing.py` joins those lines.
+Time on disk is what remains of a step after the other two. The lines cost each vote about ten system calls, which the figures include. The script's p99 was within 3% of that of `bench`, which measures from outside.
+
+The limit comes from a program whose 100 processes only receive a shard, write and fsync it, sign with the product's key and reply. It ran on the same cores a minute later.
+A receipt needs two rounds of votes, and a record can just miss one, so the p99 is at least three rounds. A failed turn adds three more ([the argument](leader-change-cost.md#the-floor)).
+
+## Before this work
+
+One run of each case with seed 11, at the same time on one disk, on a 32-core Xeon virtual machine whose other cores were compiling. Times are in ms.
+
+| | One core | 4 cores, with readers |
+|---|---|---|
+| **p50; p99** | **247; 494** | **61; 108** |
+| The floor's round: CPU time; time to a quorum | 11.4; 10.6 | 10.7; 2.7 |
+| The shortest round beside today's gateway and checks (0.33 cores; 0.55 of a budget of 2) | 17 | 7.4 |
+| **The limit of the p99:** without faults; with a failed turn | **51; 102** | **22; 44** |
+| The product's block: CPU time of the validators; interval | 46.9; 120 | 45.2; 30 |
+| **A record:** the middle fifth; the slowest 1% | | |
+| Waiting for the seal | 70; 82 | 15; 18 |
+| Sealing | 9; 17 | 2; 3 |
+| Waiting for the proposal | 9; **217** | 1; **54** |
+| First round of votes | 35; 36 | 8; 11 |
+| Waiting for the next proposal | 82; 97 | 21; 27 |
+| Second round of votes | 33; 56 | 8; 14 |
+| The leader's check, fsync and report | 4; 16 | 1; 3 |
+| The gateway's check and index | 1; 4 | 1; 6 |
+| The slowest 1% met: a failed turn; a slow leader; an epoch's end | 0; 100%; 0 | 69%; 29%; 2% |
+| **A round:** half, 90% and the last of the honest voters, in the median block | 25, 31, 37 | 5.0, 7.1, 7.9 |
+| The same in the p99 block | 141, 171, 198 | 11, 19, 29 |
+| **A vote:** the first 90%; the last 10% | | |
+| Computing | 0.17; 0.24 | 0.15; 0.16 |
+| Sending | 0.02; 0.02 | 0.02; 0.02 |
+| On disk | 0.21; 0.39 | 0.32; 0.32 |
+| Waiting for a core | **24.5; 35.9** | **3.8; 6.8** |
+| Waiting for the leader's send | 1.8; 4.0 | 0.7; 1.0 |
+| **The launch:** half, 90% and the last of the honest validators have voted | 2,087, 2,196, 2,262 | 743, 752, 763 |
+| The first receipt; the stop; the audit | 2,530; 320; 5,570 | 980; 120; 2,930 |
+
+What it shows:
+
+- **A typical record mostly waits for the block interval:** 63% of its time on one core, while the core is a third idle. That is coordination, and the interval is as long as it is only to leave room for bursts.
+- **A round is bound by the CPU.** A voter waits for a core for 76 to 92% of its time, and the disk is 1 to 6%. The last voters are last because they were last in the run queue, and the tail is short.
+  The slowest blocks are slow for every voter at once, by a factor of five on one core: all of them check signatures in the same block.
+- **The votes are under half of the validators' CPU time:** 20 of 47 ms per block on one core. The leader takes 4 ms, and replies that hostile messages cause 2 ms. Another 14 ms is on the voting threads between
+  messages, nearly half of it in pieces above 0.5 ms, which is the size of a pairing check; the rest includes the polls and the timing lines themselves. The other threads take 6 ms. With readers on 4 cores, the pieces above 0.5 ms take 7 ms and the other threads 10 ms.
+- **The slowest 1% wait for a hostile leader's proposal.** On one core this run had no failed turn at all: two slow leaders stayed within their deadlines, and set the p99.
+
+So the order of work is: deadlines that follow the measured round instead of the interval, no bursts of checks, less CPU time per block, and then a shorter interval.
