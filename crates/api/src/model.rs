@@ -17,6 +17,7 @@ pub struct Receipt {
     pub first_position: Position,
     #[schema(value_type = u64)]
     pub record_count: u32,
+    /// The block that has the records.
     #[schema(value_type = u64)]
     pub height: Height,
 }
@@ -25,9 +26,11 @@ pub struct Receipt {
 pub struct Status {
     #[schema(value_type = String)]
     pub network_id: Digest,
+    /// False while a gateway answers reads but refuses writes.
     pub ready: bool,
     #[schema(value_type = u64)]
     pub committed_height: Height,
+    /// The position that the next record will get.
     pub record_count: u64,
     #[schema(value_type = crate::schema::ViewSchema)]
     pub view: View,
@@ -100,6 +103,7 @@ impl HeightSummary {
     }
 }
 
+/// `rotation` in an epoch that started without a beacon value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum LeaderSource {

@@ -66,10 +66,13 @@ pub struct ViewSchema {
 #[derive(ToSchema)]
 #[schema(as = BeaconState)]
 pub struct BeaconStateSchema {
+    /// `missing` if no recent value is committed.
     status: BeaconStatus,
     round: Option<u64>,
     value: Option<String>,
+    /// The height that committed the round.
     committed_height: Option<u64>,
+    /// The two operators that signed the value.
     operators: Option<Vec<u32>>,
 }
 
@@ -101,7 +104,7 @@ struct DrawRequestSchema {
     /// Required for `weighted`: the outcome has indexes into this list, drawn with replacement.
     #[schema(min_items = 1, max_items = 100_000)]
     weights: Option<Vec<u64>>,
-    /// The number of values in the outcome.
+    /// The number of values in the outcome, from 1 to 10,000.
     #[schema(minimum = 1, maximum = 10_000)]
     count: u32,
 }
@@ -119,13 +122,13 @@ enum DrawTypeSchema {
 #[serde(deny_unknown_fields)]
 #[schema(as = Record)]
 struct RecordSchema {
-    /// A short name, such as `bet`, `card_draw` or `tournament_result`.
+    /// A short name, such as `bet`, `card_draw` or `tournament_result`. `wildgate.undecodable` is reserved.
     #[schema(min_length = 1, max_length = 64)]
     kind: String,
     /// Groups records; not unique.
     #[schema(max_length = 1_024)]
     key: Option<String>,
-    /// Any JSON value. It is stored and returned byte for byte.
+    /// Any JSON value, nested up to 100 levels. It is stored and returned byte for byte.
     data: Value,
     draw: Option<DrawRequestSchema>,
 }

@@ -27,7 +27,7 @@ use wildgate_node::working_directory::expand_working_directory;
 
 /// A BFT testnet with hostile validators and a faulty randomness beacon
 #[derive(Parser)]
-#[command(name = "wildgate", version)]
+#[command(name = "wildgate", version, after_long_help = include_str!("../help/wildgate.md"))]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,

@@ -103,7 +103,8 @@ impl JsonSchema for TimeSpan {
     }
 
     fn json_schema(_: &mut SchemaGenerator) -> Schema {
-        json_schema!({"type": "string", "examples": ["250ms", "30s", "1m 30s"]})
+        let description = "A duration with a unit, such as \"250ms\", \"30s\", \"1m 30s\" or \"1.5 min\".";
+        json_schema!({"description": description, "type": "string", "examples": ["250ms", "30s", "1m 30s"]})
     }
 }
 

@@ -16,6 +16,9 @@ pub(crate) const MAX_POSITION_COUNT: usize = 100;
 pub(crate) const MAX_RECORD_COUNT: usize = 3;
 const MAX_RECORD_BYTES: usize = 1_000;
 
+/// A kind of defect in the app. A finding is proven if the requests show it, and suspected if it depends on a
+/// fact that they do not show. Any finding is only suspected if a crash or pause of a gateway, or a
+/// half-close behind a proxy, may hide a request or a response.
 #[derive(
     Clone,
     Copy,
@@ -33,26 +36,60 @@ const MAX_RECORD_BYTES: usize = 1_000;
 #[strum(serialize_all = "snake_case")]
 pub enum FindingName {
     /// The app saved the same records again under another idempotency key, or none, after an unknown outcome
+    ///
+    /// It applies within 60 s of that outcome. It is only suspected if a page served the first copy in
+    /// between, or if the app saves those records at other times too.
     DuplicateWrite,
     /// The app never learned the outcome of a write, by a retry or by reading it back
+    ///
+    /// It is only suspected if a read served the write, or while the app may still retry: for 1.2 s, or three
+    /// times its longest pause. It is also only suspected if another record with its `kind` and `key` may
+    /// have replaced it, unless it is a bet or a draw. A write that the app cancels within 1 s is not
+    /// abandoned.
     AbandonedWrite,
     /// The app saved two draws with one `id` and `key`
+    ///
+    /// It is always proven.
     RepeatedDrawId,
     /// The app stopped waiting for a pending and overdue draw, and repeated it on a later round
+    ///
+    /// The second draw has the `key`, `kind` and parameters of the first, which was 2 s overdue. It is only
+    /// suspected if the app requests the first draw afterwards.
     Redraw,
     /// The app first sent a bet after a draw on its key was saved, while that draw was pending
+    ///
+    /// It is only suspected if the bet may have arrived earlier or may be a retry, or if its key has several
+    /// draws and no `scope` is set. A lottery, whose draw names a round at least two after `next_draw_round`,
+    /// may take bets until that round is due.
     BetAfterDraw,
     /// The app took records, heights, draws or values from one validator or operator
+    ///
+    /// The app read no proof, and did not compare the answers of `f + 1` validators or two operators. It is
+    /// only suspected for a beacon round, whose signature the app may verify. It is reported once for each
+    /// key.
     UnverifiedRead,
     /// The app repeated a refused request many times before its `Retry-After` had passed
+    ///
+    /// That is 8 times with one idempotency key, or 50 times on one connection. It is only suspected if
+    /// several attempts then succeed, or none does, as with separate tasks. Tasks that share a key, and of
+    /// which all but one give up, count as proven.
     RetryStorm,
     /// The app waited for an overdue draw, and never got its outcome
+    ///
+    /// It is always only suspected.
     AbandonedDraw,
     /// After an unknown outcome, the app sent a draw again without `allow_late`, or on another round
+    ///
+    /// It is proven only if a resend got `round_due` before the app took the later round. It is reported once
+    /// for each key.
     UnsafeDrawRetry,
     /// The app sent the first attempt of a draw with `allow_late`
+    ///
+    /// It is always only suspected, and is reported once for each key.
     NeedlessAllowLate,
     /// The app resumed a stream beyond a record that it had not received
+    ///
+    /// It is proven only if both streams have the same `Wildgate-Operation`.
     SkippedEvents,
 }
 
@@ -102,6 +139,7 @@ impl FindingName {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Finding {
     pub name: FindingName,
+    /// The records concerned, at most 100.
     pub positions: Vec<u64>,
     /// What happened, followed by one sentence on the fix.
     pub detail: String,

@@ -25,18 +25,22 @@ pub struct FindingSettings {
     pub ignore: Vec<FindingName>,
     /// The record kinds that give no finding, such as heartbeats
     pub ignore_kinds: Vec<String>,
-    /// The record kinds that are bets
+    /// The record kinds that `bet_after_draw` applies to [default: ["bet"]]
     pub bet_kinds: Vec<String>,
     /// One or more JSON pointers into `data`, such as "/hand_id". Records with one key belong together only if they have the same value at the first pointer that each has
+    ///
+    /// Set it if one key has several draws. Without it, and with over 8,192 draws in flight, a key whose
+    /// hands overlap gets one suspected finding and no later ones.
     #[serde(deserialize_with = "deserialize_pointers")]
     #[schemars(with = "Pointers")]
     pub scope: Vec<String>,
-    /// How much of the trace of the app's requests is kept, such as "64MiB". Findings do not depend on it
+    /// How much of the trace of the app's requests is kept; findings do not depend on it [default: "64MiB"]
     #[schemars(with = "String")]
     #[serde(skip_serializing_if = "is_default_limit")]
     pub trace_limit: ByteSize,
 }
 
+/// A JSON pointer, or a list of them.
 #[derive(Deserialize, JsonSchema)]
 #[serde(untagged, expecting = "expected a JSON pointer, or a list of them")]
 enum Pointers {

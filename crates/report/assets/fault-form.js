@@ -17,6 +17,11 @@ function resolveSchema(schema) {
   return name ? { name, ...vocabulary.schema.$defs[name] } : schema;
 }
 
+/** The first paragraph of the description. */
+function getSummary(schema) {
+  return schema.description?.split("\n\n")[0] ?? "";
+}
+
 function listChoices(schema) {
   if ([schema.type].flat().includes("boolean")) return [true, false];
   const choices = schema.enum ?? schema.oneOf?.flatMap((variant) => variant.enum ?? variant.const ?? []);
@@ -40,7 +45,7 @@ function describeField(name) {
   const isNumeric = [schema.type].flat().some((type) => type === "integer" || type === "number");
   const isSelector = schema.name === "Selector";
   return {
-    help: property.description ?? "",
+    help: getSummary(property),
     isList: Boolean(schema.items),
     isVerbatim: !schema.name && [schema.type].flat().includes("string"),
     choices: listChoices(schema.items ? resolveSchema(schema.items) : schema),
@@ -85,7 +90,7 @@ export async function loadFaultForm(choiceDescriptions) {
   const select = getElement("fault-type");
   select.replaceChildren(...types.map((type) => new Option(type.const)));
   select.onchange = () => {
-    getElement("fault-help").textContent = types[select.selectedIndex].description;
+    getElement("fault-help").textContent = getSummary(types[select.selectedIndex]);
     const names = vocabulary.field_names[select.value];
     getElement("fault-fields").replaceChildren(...names.map((name) => createField(name, choiceDescriptions)));
   };

@@ -13,7 +13,7 @@ pub(crate) fn count_actions(validator: &NodeState) -> BTreeMap<Behavior, u64> {
     validator.past_behaviors.iter().map(get_count).collect()
 }
 
-/// `docs/faults.md` has the details.
+/// The variants of `Behavior` have the details.
 pub(crate) fn describe_behavior(behavior: Behavior) -> &'static str {
     match behavior {
         Behavior::Silent => "Sends nothing, but keeps its connections open.",

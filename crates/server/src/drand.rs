@@ -121,6 +121,10 @@ pub fn build_drand_router(committee: Arc<Committee>, source: Arc<dyn RoundSource
 }
 
 /// Lists the one chain hash. The other drand routes are also served with it as a prefix: `{chain_hash}/info`.
+///
+/// The routes under `/drand` are drand's v1 API. They are also served under `/drand/{chain_hash}`, as drand's
+/// Go client and tlock request them. Operators serve them without the prefix `/drand`, each with its own
+/// faults.
 #[utoipa::path(get, path = "/chains", tag = "drand", responses(
     (status = 200, description = "The chain hashes", body = Vec<String>),
 ))]
@@ -148,6 +152,10 @@ async fn get_latest_drand_round(State(state): State<DrandState>) -> Result<Json<
 /// Reads a round.
 ///
 /// A request for a round up to the next one waits up to two periods for it.
+///
+/// A new round appears `beacon_lag` heights after its entry in the log, and is never false. An older round
+/// may never have been committed, as after an outage. A gateway then fetches it from the operators and
+/// verifies it, or answers 503 if they do not supply it in time. A validator answers 404.
 #[utoipa::path(get, path = "/public/{round}", tag = "drand", params(("round" = u64, Path)), responses(
     (status = 200, description = "The round", body = schema::DrandRoundSchema),
     (status = 404, response = schema::ProblemResponse),

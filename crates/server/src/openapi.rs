@@ -14,11 +14,7 @@ const COMMON_ERROR_STATUSES: [&str; 3] = ["400", "403", "503"];
 
 #[derive(OpenApi)]
 #[openapi(
-    info(
-        title = "Wildgate",
-        description = "An append-only log of JSON records with verifiable draws. A gateway serves every \
-                       route; a validator serves the GET routes from its own state, and may lie.",
-    ),
+    info(title = "Wildgate", description = include_str!("openapi.md")),
     paths(submit_records),
     nest((path = "/drand", api = DrandApi)),
     components(schemas(Problem), responses(ProblemResponse)),
@@ -27,28 +23,34 @@ struct RootApi;
 
 /// Saves records.
 ///
-/// Waits until the records are saved at consecutive positions, all or none. After 504 or a lost connection
-/// the result is unknown: retry with the same `Idempotency-Key`. After any other error, this attempt is
-/// never saved. With `retain`, an attempt gets 422 if its header `Wildgate-Retry-Age`, the milliseconds since
-/// the first attempt with an unknown result, is beyond `retry_window_s`.
+/// It answers once the records are saved at consecutive positions, all or none. After 504 or a lost
+/// connection the result is unknown: retry with the same `Idempotency-Key`, on any gateway. After any other
+/// error, this attempt is never saved, but an earlier one may be. The body cannot be compressed.
+///
+/// With `retain`, a retry is saved only once if it is sent within `retry_window_s` of the first attempt. So
+/// that a later one is never saved twice unnoticed, send the header `Wildgate-Retry-Age` with the
+/// milliseconds since the first attempt whose result is unknown. Beyond the window it gets 422, and only a
+/// read of the log shows whether the write was saved.
 #[utoipa::path(post, path = "/v1/records", tag = "records", request_body = WriteRequestSchema, params(
     ("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255,
-     description = "The same key and records always give the same receipt, through any gateway."),
+     description = "The same key and records always give the same receipt, through any gateway and after any restart."),
     ("allow_late" = Option<bool>, Query, nullable = false,
-     description = "Saves a draw whose round is already due, as late. Set it only to retry a write whose result is unknown."),
+     description = "Saves a draw whose round is already due, as late. Set it only to retry a write whose result is unknown. It is not part of the request's identity for its key."),
 ), security((), ("write_token" = [])), responses(
     (status = 200, description = "The records are saved", body = Receipt),
-    (status = 401, description = "The gateway is not on loopback, and the token is absent or wrong",
+    (status = 401, description = "The network has a write token, and `Authorization: Bearer TOKEN` is absent or wrong",
      content_type = "application/problem+json", body = Problem),
     (status = 408, description = "The request body did not arrive within 60 s",
      content_type = "application/problem+json", body = Problem),
+    (status = 412, description = "The request has `If-Match` with a tag, `If-None-Match: *` or `If-Unmodified-Since`; writes cannot be conditional",
+     content_type = "application/problem+json", body = Problem),
     (status = 413, description = "A record is over 1 MiB, or the request is over 16 MiB",
      content_type = "application/problem+json", body = Problem),
-    (status = 422, description = "The key was used with other records, a draw names a round that is due, or the retry window has expired",
+    (status = 422, description = "The `code` is `idempotency_key_reused` if the key was used with other records, `round_due` if a new draw names a round that is closed or due within 0.5 s, or `retry_window_expired`",
      content_type = "application/problem+json", body = Problem),
     (status = 429, description = "The gateway is overloaded, or its queue is full", headers(("Retry-After" = u32, description = "Seconds")),
      content_type = "application/problem+json", body = Problem),
-    (status = 504, description = "The result is unknown",
+    (status = 504, description = "No receipt within 30 s; the result is unknown",
      content_type = "application/problem+json", body = Problem),
 ))]
 #[expect(dead_code, reason = "the gateway has the handler; this function only carries its documentation")]

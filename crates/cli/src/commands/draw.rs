@@ -27,6 +27,7 @@ pub struct Arguments {
     /// Draw independent integers from --min to --max, both inclusive
     #[arg(long, requires = "max", allow_negative_numbers = true)]
     min: Option<i64>,
+    /// The largest integer
     #[arg(long, requires = "min", allow_negative_numbers = true)]
     max: Option<i64>,
     /// Draw indexes into this list, with replacement, each in proportion to its weight

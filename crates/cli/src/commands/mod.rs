@@ -35,51 +35,72 @@ use crate::command_reaper;
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Start a network, or resume the one in the data directory
+    #[command(after_long_help = include_str!("../../help/up.md"))]
     Up(up::Arguments),
     /// Start a network, run a command against it, audit it and stop it
+    #[command(after_long_help = include_str!("../../help/run.md"))]
     Run(run::Arguments),
     /// Search for faults under which a command fails, and shrink each failure to a scenario file
+    #[command(after_long_help = include_str!("../../help/explore.md"))]
     Explore(Box<explore::Arguments>),
     /// Show the network's state
+    #[command(after_long_help = include_str!("../../help/status.md"))]
     Status(status::Arguments),
     /// List the findings about the app so far; exit with 4 if one is proven
+    #[command(after_long_help = include_str!("../../help/findings.md"))]
     Findings(findings::Arguments),
     /// Print the app's requests, each with its fault and its response
+    #[command(after_long_help = include_str!("../../help/trace.md"))]
     Trace(trace::Arguments),
     /// Stop the network and keep its data
+    #[command(after_long_help = include_str!("../../help/down.md"))]
     Down(down::Arguments),
     /// Start a fault
+    #[command(after_long_help = include_str!("../../help/fault.md"))]
     Fault(Box<fault::Arguments>),
     /// End all faults, cancel scheduled ones and restart processes that are down
+    #[command(after_long_help = include_str!("../../help/heal.md"))]
     Heal(heal::Arguments),
     /// Offer load to a network, check every answer, audit, and report latency and resources
+    #[command(after_long_help = include_str!("../../help/bench.md"))]
     Bench(Box<bench::Arguments>),
     /// Save records from JSON Lines
+    #[command(after_long_help = include_str!("../../help/submit.md"))]
     Submit(submit::Arguments),
     /// Follow the log, as JSON Lines
     Tail(tail::Arguments),
     /// Make a draw, or replay a saved one
+    #[command(after_long_help = include_str!("../../help/draw.md"))]
     Draw(Box<draw::Arguments>),
     /// Release the next beacon round of a network with --beacon-mode on_demand
     AdvanceRound(test_controls::RoundArguments),
     /// Choose the outcome of the next draw on a key, in a network with --allow-forced-draws
+    #[command(after_long_help = include_str!("../../help/force-draw.md"))]
     ForceDraw(test_controls::ForcedDrawArguments),
     /// Run the deterministic in-memory cluster and check its invariants
+    #[command(after_long_help = include_str!("../../help/simulate.md"))]
     Simulate(simulate::Arguments),
     /// Check the promises of a data directory or of an export
+    #[command(after_long_help = include_str!("../../help/audit.md"))]
     Audit(audit::Arguments),
     /// Write the verified log, with its proofs, to one file
+    #[command(after_long_help = include_str!("../../help/export.md"))]
     Export(export::Arguments),
     /// Save the running or stopped network to one file, from which --from starts it again
+    #[command(after_long_help = include_str!("../../help/snapshot.md"))]
     Snapshot(snapshot::Arguments),
     /// Check the proof of a record, and of its draw's outcome, offline
+    #[command(after_long_help = include_str!("../../help/verify.md"))]
     Verify(verify::Arguments),
 
     /// Run this machine's share of the network of a command with --machines
+    #[command(after_long_help = include_str!("../../help/join.md"))]
     Join(join::Arguments),
     /// Write one directory per machine, for a network on several machines
+    #[command(after_long_help = include_str!("../../help/init.md"))]
     Init(init::Arguments),
     /// Start the gateway of a lost machine on this one, under the same identity
+    #[command(after_long_help = include_str!("../../help/adopt-gateway.md"))]
     AdoptGateway(adopt_gateway::Arguments),
     /// Print a preset as a scenario file, to be edited
     Scenario(scenario::Arguments),
@@ -88,6 +109,9 @@ pub enum Command {
     /// Print a shell completion script
     Completions(completions::Arguments),
 
+    /// Print the help of all commands as Markdown, for `scripts/generate-references`
+    #[command(hide = true)]
+    MarkdownHelp,
     #[command(name = wildgate_control::SUPERVISOR_COMMAND, hide = true)]
     Supervise(internal::LogArguments),
     #[command(name = wildgate_control::rendezvous::RENDEZVOUS_COMMAND, hide = true)]
@@ -150,6 +174,10 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Schema => crate::output::print_text(&wildgate_control::generate_scenario_schema()),
         Command::Completions(arguments) => completions::print_completions(&arguments),
 
+        Command::MarkdownHelp => {
+            let options = clap_markdown::MarkdownOptions::new().title("Commands".into()).show_footer(false);
+            crate::output::print_text(&clap_markdown::help_markdown_custom::<crate::Cli>(&options))
+        }
         Command::Supervise(arguments) => {
             internal::close_inherited_descriptors()?;
             wildgate_node::heap::configure_supervisor_heap();

@@ -20,7 +20,19 @@ fn deserialize_mode<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option
 }
 
 // One flat struct, not a tagged enum: Serde buffers a tagged enum's fields and loses their source spans.
-/// One fault. Which fields apply depends on `type`.
+/// One fault. Scenario files, `wildgate fault`, the SDKs and the control API take the same fields. Every
+/// `type` takes the fields on timing, and lists its other fields.
+///
+/// No fault makes a gateway give a wrong answer. While more than `f` validators are down, cut off, silent or
+/// recovering, writes wait. They end with 504, or with 429 once the gateway's queue is full.
+///
+/// Faults can overlap. A node is down, paused or stalled while any such fault is on it. Behaviors, delays and
+/// clock errors add up. If several request faults of one type match a request, the earliest applies. A fault
+/// that a test injects takes precedence over the scenario's.
+///
+/// A request fault selects every matching request until it ends, unless it has a `count` or a `probability`.
+/// It never selects a read with `User-Agent: wildgate-internal`. Nor does it select anew the retry of a write
+/// that the gateway has admitted under the same idempotency key, so a correct retry ends with a receipt.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema, clap::Args)]
 #[serde(deny_unknown_fields)]
 #[schemars(rename = "Fault")]
@@ -29,14 +41,30 @@ pub struct FaultFields {
     #[arg(value_name = "TYPE", ignore_case = true)]
     pub fault_type: FaultType,
     /// The start, after the network is ready [default: from launch]
+    ///
+    /// Only in scenario files. Faults from launch are refused if they would leave no quorum or no gateway for
+    /// the 120 s that a launch may take. Besides validators that are down or cut off, that counts those with
+    /// a `delay` of 24 s or more, and those with `silent`, `invalid_signatures`, `hide_block` or
+    /// `split_views`.
+    ///
+    /// A resume or `--from` starts those faults again, but a wipe or rollback waits until the network is
+    /// ready. Lasting faults on validators are suspended while they could keep lost validators from
+    /// recovering. Any launch also suspends them until it is ready, if its quorum depends on hostile
+    /// validators after 15 s, or on delayed ones after 70 s. The timeline then lists them twice.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(skip)]
     pub at: Option<TimeSpan>,
     /// Faults on nodes: start at the app's write with this number, from 1
+    ///
+    /// Only in scenario files, instead of `at`. That write waits for the start, under a `hold_write` that is
+    /// listed with the faults.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(skip)]
     pub at_write: Option<u64>,
     /// The period with which the fault starts again
+    ///
+    /// Only in scenario files. It needs a `duration` that is no longer than the period. Each repetition
+    /// selects its targets anew, except that `hostile` keeps its validators.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(skip)]
     pub every: Option<TimeSpan>,
@@ -45,10 +73,14 @@ pub struct FaultFields {
     #[arg(long)]
     pub duration: Option<TimeSpan>,
     /// Beacon faults from launch: the event from which `duration` runs [default: start]
+    ///
+    /// Only in scenario files.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(skip)]
     pub duration_from: Option<DurationOrigin>,
     /// The target validators: indexes (0,3,10-19), count=N, leader or all
+    ///
+    /// Every fault on validators requires it.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long, value_name = "SELECTOR")]
     pub validators: Option<Selector>,
@@ -65,6 +97,8 @@ pub struct FaultFields {
     #[arg(long, value_delimiter = ',', value_parser = parse_name::<Behavior>)]
     pub behaviors: Vec<Behavior>,
     /// hostile: the record key that `censor` drops [default: all records]
+    ///
+    /// A validator with two such faults that name different keys censors everything.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long, value_name = "KEY")]
     pub censored_key: Option<String>,
@@ -101,14 +135,22 @@ pub struct FaultFields {
     #[arg(long, num_args = 0..=1, default_missing_value = "true")]
     pub colluding: Option<bool>,
     /// Request faults: the `kind` of a record in a write, or of a read's filter; a trailing `*` matches a prefix [default: any]
+    ///
+    /// A write matches if one of its records has both this `kind` and the fault's `key`. For `expire_round`,
+    /// `withhold_round` and `leak_round`, that record must be a draw. The read of one draw has the kind and
+    /// key of its record.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long)]
     pub kind: Option<String>,
     /// Request faults: the `key` of that record or filter; a trailing `*` matches a prefix [default: any]
+    ///
+    /// A read's `key_prefix` counts as its key.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long)]
     pub key: Option<String>,
     /// Request faults: the request's `Wildgate-Client` header; a trailing `*` matches a prefix [default: any]
+    ///
+    /// The SDKs send a client's `name` in that header. Use it to fault one instance of a service.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long, value_name = "NAME")]
     pub client: Option<String>,
@@ -117,22 +159,39 @@ pub struct FaultFields {
     #[arg(long, num_args = 0..=1, default_missing_value = "true")]
     pub has_draw: Option<bool>,
     /// Request faults: apply `count` and `once_per_kind` to each record key, and to each filter of a read
+    ///
+    /// The fault then does not end by its count. Writes without a key count as one key, and so do a route's
+    /// reads without a filter. Each gateway counts by itself, and only the first 10,000 matching records of a
+    /// request. A gateway has 2,097,152 counters, in up to 32 MiB, so it may select a key again that was idle
+    /// while about a million other counters were used.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long, num_args = 0..=1, default_missing_value = "true")]
     pub per_key: Option<bool>,
     /// Request faults: select only the first request of each record kind
+    ///
+    /// On several gateways, a fault without `per_key` selects fewer than 1,000 kinds.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long, num_args = 0..=1, default_missing_value = "true")]
     pub once_per_kind: Option<bool>,
     /// Request faults: leave out this many matching requests first [default: 0]
+    ///
+    /// With `per_key` it applies to each key, and with `once_per_kind` to each kind. For example, `kind =
+    /// "bet"`, `skip = 2` and `count = 1` select the third write of a bet.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long, value_name = "N")]
     pub skip: Option<u64>,
     /// Request faults: end after selecting this many requests [default: no limit]
+    ///
+    /// The fault ends once the last request is no longer affected. So `split_event`, and `hold_write` and
+    /// `withhold_round` without a `delay`, last until `duration` or `heal`. The gateways share the count, and
+    /// a crash does not reset it.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long, value_name = "N")]
     pub count: Option<u64>,
     /// Request faults: the seeded chance that a matching request is selected, above 0 and at most 1 [default: 1]
+    ///
+    /// Use it instead of `count`. The choice depends on the seed, the key, and the request's index among
+    /// those of that key.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long, value_name = "P")]
     pub probability: Option<f64>,

@@ -103,7 +103,13 @@ impl JsonSchema for Selector {
     }
 
     fn json_schema(_: &mut SchemaGenerator) -> Schema {
-        json_schema!({"oneOf": [
+        let description = "The nodes that a fault applies to.\n\n\
+            - `[0, 3, 4, 5]`, or `0,3-5` on the command line: those indexes.\n\
+            - `{ count = 10 }`, or `count=10`: a seeded choice among the nodes that were never hostile. \
+              It prefers those without a fault.\n\
+            - `\"leader\"`: the leader when the fault starts. In a scenario file it needs `at`.\n\
+            - `\"all\"`: every node of that kind.";
+        json_schema!({"description": description, "oneOf": [
             {"type": "array", "items": {"type": "integer", "minimum": 0}, "minItems": 1},
             {
                 "type": "object",

@@ -29,7 +29,14 @@ pub const MAX_GATEWAY_COUNT: u16 = MAX_WRITER_COUNT as u16 - SPARE_WRITER_COUNT;
 /// Stands for `hostile = "max"` until the count of validators is known.
 pub(crate) const MAX_HOSTILE: u16 = u16::MAX;
 
-/// A Wildgate scenario.
+/// A scenario sets a network's size, its parameters and its faults. It is a TOML file that you pass to
+/// `--scenario`. Options on the command line override the keys of the same name.
+///
+/// An unknown key is an error, which names its line and the most similar key. Letter case does not matter in
+/// keys and names. For completion in an editor, save the output of `wildgate schema` as
+/// `scenario.schema.json`, and start the file with `#:schema ./scenario.schema.json`.
+///
+/// `f` is the number of faulty validators that the network tolerates: `(validators - 1) / 3`, or 33 of 100.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Scenario {
@@ -37,14 +44,20 @@ pub struct Scenario {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub preset: Option<presets::Preset>,
     /// Fixes keys, beacon values, the hostile set and the fault schedule [default: random]
+    ///
+    /// It does not fix the order of messages.
     pub seed: Option<u64>,
     /// The validator count, 4 to 1000 [default: 100]
     pub validators: Option<u16>,
     /// The count of validators that are hostile from launch, with an even mix of behaviors; "max" is (validators - 1) / 3 [default: 0]
+    ///
+    /// Each has one behavior. They add to the hostile validators in `faults`.
     #[serde(deserialize_with = "deserialize_hostile")]
     #[schemars(extend("type" = ["integer", "string", "null"], "pattern" = "^max$"))]
     pub hostile: Option<u16>,
     /// The gateway count [default: 1]
+    ///
+    /// At most 60.
     pub gateways: Option<u16>,
     /// The heights for which a leader stays [default: the number of validators, from 32 to 64]
     pub epoch_length: Option<u32>,
@@ -53,9 +66,20 @@ pub struct Scenario {
     /// The heights between the commit of a beacon value and its use [default: 4]
     pub beacon_lag: Option<u32>,
     /// What makes a beacon round due: the clock, or a saved draw that names it [default: "periodic"]
+    ///
+    /// It is fixed when the network is created.
+    ///
+    /// On demand, rounds count up from 1, and saving a draw closes its round. Draws in one batch share a
+    /// round. A later draw on that round gets 422, and takes a new `next_draw_round`. After such a refusal of
+    /// a slow client, the gateways keep each round open for twice that client's lateness, at most 2 s, until
+    /// 5 s after the last one. A draw on a later round closes every round up to its own, at most 2^20 at
+    /// once. Heights show `missing` before the first draw, and while the latest committed round is more than
+    /// two below the highest closed one.
     #[serde(deserialize_with = "deserialize_beacon_mode")]
     pub beacon_mode: BeaconMode,
     /// Lets a test choose the outcome of a draw through the control API [default: false]
+    ///
+    /// It is fixed when the network is created.
     pub allow_forced_draws: bool,
     /// The shards that restore a batch; 1 is full replication [default: validators / 4]
     pub data_shards: Option<u16>,
@@ -64,12 +88,21 @@ pub struct Scenario {
     /// Further names that requests may have as their Host, such as a container's
     pub allowed_hosts: Vec<String>,
     /// Makes the last gateway believe this validator without verifying anything
+    ///
+    /// That gateway forwards every read to the validator, and offers it every write. Use it to see what an
+    /// app does with false answers. With `gateways = 2`, the first gateway still verifies.
     pub trusted_validator: Option<u16>,
     /// Keeps the data directory within this size, such as "10GB", by removing the oldest history [default: nothing is removed]
+    ///
+    /// The size covers the whole directory. It is at least 8 MiB, plus 2 MiB per validator and gateway. It is
+    /// fixed when the network is created, and needs a network on one machine. The directory exceeds the size
+    /// if that is needed to keep the `retry_window` or to audit the history first.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Option<String>")]
     pub retain: Option<ByteSize>,
     /// With `retain`, the time for which a retry with the same idempotency key is saved only once, in whole seconds [default: "2m"]
+    ///
+    /// No younger record is removed. The window counts only the time for which the network runs.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub retry_window: Option<TimeSpan>,
     pub tuning: TuningOverrides,
@@ -105,8 +138,14 @@ fn deserialize_hostile<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Res
 #[serde(default, deny_unknown_fields)]
 pub struct TuningOverrides {
     /// The least time between blocks under sustained load [default: from the validators per core]
+    ///
+    /// A shorter interval lowers the latency and costs CPU time. A busy machine stretches it. `wildgate
+    /// status --json` shows the value in use.
     pub block_interval: Option<TimeSpan>,
     /// The disk space of all nodes together at which a segment of the log ends [default: 512 MiB per 100 validators]
+    ///
+    /// It is at least "64KiB", and by default at most a sixteenth of `retain`. Smaller segments shorten a
+    /// start, and cost more files and fsyncs.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Option<String>")]
     pub segment_size: Option<ByteSize>,

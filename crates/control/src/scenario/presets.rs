@@ -17,15 +17,57 @@ const CHAOS_EPOCH_LENGTH: u32 = 8;
 const CHAOS_CYCLE_MS: u64 = 30_000;
 const BEACON_STALL: Effect = Effect::BeaconStall { release_backlog: true };
 
+/// A built-in scenario. `--hostile N` replaces its hostile count, and `wildgate scenario NAME` prints it as a
+/// file. To use a file that has a preset's name, write `./chaos`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, JsonSchema, strum::Display, strum::VariantArray)]
 #[serde(rename_all = "kebab-case")]
 #[strum(serialize_all = "kebab-case")]
 pub enum Preset {
+    /// No faults.
     Healthy,
+    /// All three operators stall from 15 s to 45 s of every minute.
     BeaconOutage,
+    /// Epochs of 8 heights, and 23/33 of `f` hostile validators. Every 30 s has a crash, a wiped disk, a
+    /// pause, a partition and a delay on up to the rest of `f`, one at a time and in a seeded order. It also
+    /// has each of the four beacon faults.
     Chaos,
+    /// `f` hostile validators, one operator that equivocates throughout, and the stall of `beacon-outage`.
     Hostile,
+    /// `f` hostile validators, and request faults with long waits, for one long test. A hand with four kinds
+    /// of record takes about 45 s, so allow the first test two minutes. Most faults act once in the whole
+    /// run, so other traffic can use them up: give them a `key` prefix in a copy of the preset.
+    ///
+    /// | When | What happens | What it exposes |
+    /// |---|---|---|
+    /// | From launch until 12 s after the first draw, or the first read of heights or rounds | The beacon is `missing`. | Code that assumes a value |
+    /// | The first write | It gets 429 once. | No retry |
+    /// | The first write of each `kind`, for up to 16 kinds | It is saved, and its connection is reset. So are those of its retries for 6 s. | A retry under a new key, or none |
+    /// | The first `bet` | It is held for 1 s. | A draw that does not wait for the bets' receipts |
+    /// | The first draw | Its round is withheld for 25 s. | A second draw or a refund after a timeout; bets that stay open |
+    /// | The first event of a stream | The stream is closed. | A reader that does not resume |
+    /// | Later writes | 5% are saved and get 504, 2% get 503, and 5% are held for 500 ms. | A code path without retries |
+    /// | Later draws and streams | 10% of the draws have their round leaked. Half of the streams are closed at each 1,000th event. | Bets that stay open; a reader that does not resume |
     AppHostile,
+    /// `f` hostile validators, rounds on demand, and short request faults on every record key, for a suite of
+    /// short tests.
+    ///
+    /// | For each key | What happens | What it exposes |
+    /// |---|---|---|
+    /// | The first write | It gets 429 with `Retry-After: 1`, as do its retries within 900 ms. Then it gets 503. Then it is saved, and gets 504. | A refusal that is taken as saved; giving up; a tight loop |
+    /// | The next write of each `kind`, for up to 8 kinds | It is saved, and its connection is reset. | A retry under a new key, or none |
+    /// | The first write without a draw of each `kind`, for up to 3 kinds | It is held for 150 ms. | A draw that does not wait for the bets' receipts |
+    /// | The first such write that is not held | It gets 504 at once, and is saved later. | An empty read that is taken as proof of a lost write |
+    /// | The first draw | It gets 422 `round_due`. Its retry is `late`, its receipt is 100 ms late, and its round is withheld for 200 ms. | Giving up; an ignored `late`; a bet that is taken after the draw is sent |
+    /// | The first read of each route and filter | It gets 503. | No retry |
+    /// | The first 50 pages of each route and filter | Each has one entry. | Reading only the first page |
+    /// | The first stream of each filter | It is closed in place of its second event. | No reconnection; a gap or a repeat after it |
+    /// | Every event | It arrives in pieces. | A parser without a buffer |
+    /// | One later write, read and event | The seed chooses each among the next few. It is reset, refused or both, or its stream ends. | A code path without the retries of the first |
+    ///
+    /// Only the 429 asks for a wait. So a key's first write takes about 1.3 s longer, and each later step up
+    /// to 0.3 s. A test that writes to several new keys in turn pays that for each, unless you give the first
+    /// fault a `key` prefix in a copy of the preset. Reads without a filter, such as of the status, share one
+    /// count, so their fault affects only the first test that sends one.
     AppSuite,
 }
 

@@ -43,6 +43,10 @@ fn resolve_record(reader: &ReadState, position: Position, height: Height, record
 }
 
 /// Reads one draw.
+///
+/// The draw is `pending` until its round has been committed for `beacon_lag` heights. With `retain`, a
+/// gateway answers for a draw until it has been ready for one retry window, even after its position is
+/// removed.
 #[utoipa::path(get, path = "/v1/draws/{position}", tag = "draws", params(
     ("position" = u64, Path),
     ("wait" = Option<String>, Query, nullable = false, example = "10s",
@@ -112,6 +116,8 @@ async fn load_draw(reader: &ReadState, position: Position) -> Result<LoadedDraw,
 /// Reads the draws at or after position `from`.
 ///
 /// The page may be shorter than `limit`, and is empty only if the log has no further draw.
+///
+/// It ends at 5,000 draws, 2 MiB or 256 batches. Filters and `order` work as for records.
 #[utoipa::path(get, path = "/v1/draws", tag = "draws", params(PageParameters, FilterParameters, OrderParameters), responses(
     (status = 200, description = "Draws in position order", body = DrawPage),
     (status = 410, response = ProblemResponse),

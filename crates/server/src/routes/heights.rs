@@ -18,6 +18,8 @@ const SUMMARY_BYTES: usize = 512;
 ///
 /// The page starts at height `from`; height 0 is genesis. It may be shorter than `limit`, and is empty
 /// only above the committed height.
+///
+/// A page has at most 1,000 heights. The `hash` of height 0 is the network id.
 #[utoipa::path(get, path = "/v1/heights", tag = "chain", params(PageParameters), responses(
     (status = 200, description = "Consecutive heights", body = HeightPage),
     (status = 410, response = ProblemResponse),

@@ -16,6 +16,10 @@ use crate::reader::{ReadError, ReadState, create_unreadable};
 use crate::scheduler::ReadSize;
 
 /// Reads a proof of one record, and of its outcome if it is a ready draw. It verifies offline against `GET /v1/genesis`.
+///
+/// Check it with `wildgate verify` or an SDK's `verify_proof`. Take the genesis from a source that you trust,
+/// or compare its network id. A proof does not show whether a draw is `late`, or that it is the only one for
+/// its hand. Those depend on the rest of the log, which `wildgate audit` checks.
 #[utoipa::path(get, path = "/v1/proofs/{position}", tag = "records", params(("position" = u64, Path)), responses(
     (status = 200, description = "The proof", body = RecordProof),
     (status = 404, response = ProblemResponse),

@@ -68,6 +68,17 @@ fn write_event(output: &mut Vec<u8>, position: Position, height: Height, record:
 /// Reads records.
 ///
 /// The page starts at position `from`. It may be shorter than `limit`, and is empty only at the end of the log.
+///
+/// A page ends at 2 MiB or 256 batches, so read until one is empty. A record must pass every filter that
+/// is given. A filtered page has `next_position`, which is the `from` of the next page.
+///
+/// With `order=desc`, the page starts at `from` or at the last record, and continues toward position 0. Only
+/// its last page lacks `next_position`, and only that page can be empty. With `retain`, the page that ends at
+/// the first remaining position has a `next_position`, which gets 410.
+///
+/// A gateway has an index for the filters, and a validator scans its log. The index holds a key's prefixes up
+/// to each of its first three separators, `/` or `:`. So `key_prefix=table/7/` is as fast as `key`, while
+/// `key_prefix=table/7` scans every batch with a key under `table/`.
 #[utoipa::path(get, path = "/v1/records", tag = "records", params(PageParameters, FilterParameters, OrderParameters), responses(
     (status = 200, description = "Records in position order", body = RecordPageSchema),
     (status = 410, response = ProblemResponse),
@@ -82,6 +93,20 @@ pub(super) async fn list_records(
 /// Follows the log as server-sent events.
 ///
 /// Each event's id is a position, and its data is that record as in `GET /v1/records`.
+///
+/// An idle stream gets a comment every 15 s. Each stream reads at its own speed, so a slow reader delays
+/// nobody. A stream ends when its node starts to refuse reads. The response has `X-Accel-Buffering: no`, so
+/// that nginx passes each event on at once.
+///
+/// A browser's `EventSource` never reconnects after an error status. So a request with `Accept:
+/// text/event-stream` gets no 503. It gets a 200 whose stream ends after a `retry` field with the time of
+/// `Retry-After`, at least 100 ms.
+///
+/// Line breaks between the tokens of `data` become several `data:` lines, which clients join with LF.
+/// Server-sent events cannot carry CR, so use pages if that whitespace must be exact.
+///
+/// With `retain`, a stream that falls behind the start of the log ends, and its resumption gets 410. A
+/// filtered stream resumes after its last event, so it also gets 410 if only that event is so old.
 #[utoipa::path(get, path = "/v1/records/stream", tag = "records", params(
     ("from" = Option<u64>, Query, nullable = false, description = "The first position; 0 by default"),
     ("Last-Event-ID" = Option<u64>, Header, nullable = false, description = "Resumes after this position, instead of at `from`"),

@@ -57,6 +57,8 @@ pub(super) async fn get_genesis(State(reader): State<ReadState>) -> Result<Respo
 }
 
 /// Checks whether the node is ready.
+///
+/// A 503 says what the node is waiting for.
 #[utoipa::path(get, path = "/readyz", tag = "node", responses(
     (status = 200, description = "The node is ready", body = Status),
 ))]
@@ -66,6 +68,10 @@ pub(super) async fn get_readiness(State(reader): State<ReadState>) -> Result<Jso
 }
 
 /// Reads the node's metrics.
+///
+/// They include `wildgate_responses_total{name="STATUS"}`, the size of the node's directory as
+/// `wildgate_disk_used_bytes`, and `wildgate_disk_free_bytes`. A gateway also has the histogram
+/// `wildgate_write_latency_seconds`.
 #[utoipa::path(get, path = "/metrics", tag = "node", responses(
     (status = 200, description = "Prometheus text", content_type = "text/plain", body = String),
 ))]

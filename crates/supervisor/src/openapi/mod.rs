@@ -38,6 +38,11 @@ fn widen_unsigned(schema: &mut Schema) {
     }
 }
 
+/// An optional boolean query parameter.
+fn describe_flag(name: &str, description: &str) -> Value {
+    json!({"name": name, "in": "query", "description": description, "schema": {"type": "boolean"}})
+}
+
 struct DocumentBuilder {
     generator: SchemaGenerator,
     paths: Map<String, Value>,
@@ -83,24 +88,33 @@ impl DocumentBuilder {
             "/v1/descriptor",
             "get_descriptor",
             "The network's addresses, as the caller reaches them",
-        );
+        )["parameters"] = json!([describe_flag(
+            "majority",
+            "Answers 503 unless this machine reaches machines with more than half of the validators.",
+        )]);
         self.add_operation::<NetworkStateBody>(
             "get",
             "/v1/network",
             "get_network",
-            "The nodes and the faults in force",
-        );
+            "The nodes and the faults in force, as `wildgate status --json` prints them",
+        )["parameters"] = json!([describe_flag(
+            "catch_up",
+            "On several machines, a validator is pending until it has the records that are confirmed by now.",
+        )]);
         self.add_operation::<TimelineBody>(
             "get",
             "/v1/timeline",
             "get_timeline",
             "Throughput, latency and faults over time",
-        );
+        )["description"] = "It has the `samples`, `outages` and `leader_turns` of a run's report, the last 4,000 \
+            `faults`, and the scenario's `upcoming_faults` and `unfired_faults`. The latest 1,000 faults keep \
+            their first 100 `selected_requests`."
+            .into();
         self.add_operation::<FaultListBody>("get", "/v1/faults", "list_faults", "The faults in force");
         let request_id = json!({
             "name": "request_id",
             "in": "query",
-            "description": "A command that is repeated with the same value takes effect once.",
+            "description": "A request that repeats the value of one of the last 64 changes nothing, and gets the same fault id.",
             "schema": {"type": "integer", "format": "int64", "minimum": 0, "maximum": u32::MAX},
         });
         self.add_post::<FaultFields, FaultReferenceBody>(
@@ -130,7 +144,7 @@ impl DocumentBuilder {
             json!({"name": "key", "in": "query", "description": description, "schema": {"type": "string"}});
         let summary = "The findings about the app so far";
         self.add_operation::<FindingList>("get", "/v1/findings", "list_findings", summary)["parameters"] =
-            json!([key]);
+            json!([key, describe_flag("final", "Evaluates the app as if it had exited, and does not wait.")]);
         let summary = "The app's requests as JSON lines; a page is empty only at the end of the trace";
         let description = "The `Wildgate-Trace-Offset` of the previous page";
         let schema = json!({"type": "integer", "format": "int64", "minimum": 0});
@@ -146,6 +160,11 @@ impl DocumentBuilder {
         self.add_post::<ForcedDrawRequest, ForcedDrawReceipt>(FORCED_DRAWS_PATH, "force_draw", summary);
         let summary = "Names the test that has used some record keys, and lists the faults that it has met";
         self.add_post::<TestResult, bodies::TestReportBody>("/v1/tests", "report_test", summary);
+        self.paths["/v1/tests"]["post"]["description"] =
+            "Call it when a test ends. The test's name then appears \
+            beside the requests and findings on its keys. Its faults are found among the last 20,000 \
+            selections, of which a gateway reports 2,000 a second."
+                .into();
     }
 }
 
@@ -161,7 +180,7 @@ pub(crate) fn build_openapi_document() -> Value {
         "openapi": "3.0.3",
         "info": {
             "title": "Wildgate control API",
-            "description": "Starts and ends the faults of a running network. Responses may have further fields.",
+            "description": include_str!("description.md"),
             "version": env!("CARGO_PKG_VERSION"),
         },
         "security": [{"control_token": []}],
