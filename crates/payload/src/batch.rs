@@ -73,7 +73,7 @@ pub fn seal_batch(committee: &Committee, requests: &[Request]) -> Result<SealedP
 /// Like [`seal_batch`], with the payload in place of its shards, which are `n / data_shards` times as large. The leader
 /// computes those again with [`crate::expand_batch`].
 pub fn seal_compact_batch(committee: &Committee, requests: &[Request]) -> Result<SealedPayload, SealError> {
-    seal_with_code(requests, |payload| (hash_shards(committee, payload, |_, _| {}), vec![payload.clone()]))
+    seal_with_code(requests, |payload| (hash_shards(committee, payload, |_| {}), vec![payload.clone()]))
 }
 
 fn seal_with_code(
@@ -131,7 +131,7 @@ fn decode_with_tree(
     header: &BatchHeader,
     payload: &[u8],
 ) -> (DecodedBatch, Option<MerkleTree>) {
-    let shard_tree = build_shard_tree(committee, header, payload, |_, _| {});
+    let shard_tree = build_shard_tree(committee, header, payload, |_| {});
     let batch = verify_records(header, if shard_tree.is_some() { payload } else { &[] });
     let shard_tree = shard_tree.filter(|_| !batch.is_placeholder());
     (batch, shard_tree)

@@ -12,11 +12,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use reed_solomon_simd::rate::{LowRateDecoder, LowRateEncoder, RateDecoder, RateEncoder};
-use sha2::{Digest as _, Sha256};
 use wildgate_types::limits::MAX_BATCH_PAYLOAD_BYTES;
-use wildgate_types::merkle::MerkleTree;
+use wildgate_types::merkle::{LeafHasher, MerkleTree};
 use wildgate_types::{
-    Batch, BatchHeader, Blob, ByteArray, Committee, Shard, ShardSet, ValidatorIndex, compute_shard_size,
+    Batch, BatchHeader, Blob, Committee, Shard, ShardSet, ValidatorIndex, compute_shard_size,
     count_distinct_shards,
 };
 
@@ -65,32 +64,32 @@ impl Geometry {
         index * self.shard_size + stripe.start..index * self.shard_size + stripe.end
     }
 
-    /// Passes `(shard index, stripe, bytes)` to `consume`, with each shard's stripes in order.
-    fn encode_stripes(self, payload: &[u8], mut consume: impl FnMut(usize, &Range<usize>, &[u8])) {
+    /// Passes each stripe to `consume` in order, with its bytes in every shard.
+    fn encode_stripes(self, payload: &[u8], mut consume: impl FnMut(&Range<usize>, &[&[u8]])) {
         let mut work = None;
-        let mut padded = Vec::new();
         for stripe in self.list_stripes() {
-            let mut encoder = (self.total_count > 1).then(|| {
-                let recovery_count = self.count_recovery_shards();
-                LowRateEncoder::new(self.data_count, recovery_count, stripe.len(), CompactEngine, work.take())
-                    .expect(VALID_GEOMETRY)
-            });
-            for index in 0..self.data_count {
-                let range = self.locate_stripe(index, &stripe);
-                let bytes = payload.get(range.clone()).unwrap_or_else(|| {
-                    padded = payload.get(range.start..).unwrap_or_default().to_vec();
-                    padded.resize(stripe.len(), 0);
-                    &padded
-                });
-                consume(index, &stripe, bytes);
-                encoder
-                    .iter_mut()
-                    .for_each(|encoder| encoder.add_original_shard(bytes).expect(VALID_GEOMETRY));
+            let list_ranges = || (0..self.data_count).map(|index| self.locate_stripe(index, &stripe));
+            // The payload ends within one shard's stripe at most, and the later ones have only zeros.
+            let last_range = list_ranges().find(|range| range.end > payload.len()).unwrap_or_default();
+            let mut padding =
+                payload[last_range.start.min(payload.len())..last_range.end.min(payload.len())].to_vec();
+            padding.resize(2 * last_range.len(), 0);
+            let (padded, zeros) = padding.split_at(last_range.len());
+            let get_part =
+                |range| if range == last_range { padded } else { payload.get(range).unwrap_or(zeros) };
+            let parts = Vec::from_iter(list_ranges().map(get_part));
+            if self.total_count == 1 {
+                consume(&stripe, &parts);
+                continue;
             }
-            let Some(mut encoder) = encoder else { continue };
-            for (index, bytes) in encoder.encode().expect(VALID_GEOMETRY).recovery_iter().enumerate() {
-                consume(self.data_count + index, &stripe, bytes);
-            }
+            let recovery_count = self.count_recovery_shards();
+            let mut encoder =
+                LowRateEncoder::new(self.data_count, recovery_count, stripe.len(), CompactEngine, work)
+                    .expect(VALID_GEOMETRY);
+            parts.iter().for_each(|part| encoder.add_original_shard(part).expect(VALID_GEOMETRY));
+            let result = encoder.encode().expect(VALID_GEOMETRY);
+            consume(&stripe, &Vec::from_iter(parts.into_iter().chain(result.recovery_iter())));
+            drop(result);
             work = Some(encoder.into_parts().1);
         }
     }
@@ -136,8 +135,10 @@ pub fn expand_batch(committee: &Committee, batch: &mut Batch) {
 fn list_shards(committee: &Committee, payload: &[u8]) -> Vec<Blob> {
     let geometry = Geometry::new(committee, payload.len());
     let mut buffer = vec![0; geometry.total_count * geometry.shard_size];
-    geometry.encode_stripes(payload, |index, stripe, bytes| {
-        buffer[geometry.locate_stripe(index, stripe)].copy_from_slice(bytes);
+    geometry.encode_stripes(payload, |stripe, parts| {
+        for (index, part) in parts.iter().enumerate() {
+            buffer[geometry.locate_stripe(index, stripe)].copy_from_slice(part);
+        }
     });
     let mut buffer = Bytes::from(buffer);
     (0..geometry.total_count).map(|_| Blob(buffer.split_to(geometry.shard_size))).collect()
@@ -148,25 +149,25 @@ pub(crate) fn build_shard_tree(
     committee: &Committee,
     header: &BatchHeader,
     payload: &[u8],
-    consume: impl FnMut(usize, &[u8]),
+    consume: impl FnMut(&[&[u8]]),
 ) -> Option<MerkleTree> {
     let tree = hash_shards(committee, payload, consume);
     (payload.len() == header.payload_size as usize && tree.get_root() == header.shards_root).then_some(tree)
 }
 
+/// `consume` gets one stripe of all shards at a time.
 pub(crate) fn hash_shards(
     committee: &Committee,
     payload: &[u8],
-    mut consume: impl FnMut(usize, &[u8]),
+    mut consume: impl FnMut(&[&[u8]]),
 ) -> MerkleTree {
     let geometry = Geometry::new(committee, payload.len());
-    // The incremental form of `merkle::hash_leaf`.
-    let mut hashers = vec![Sha256::new_with_prefix([0]); geometry.total_count];
-    geometry.encode_stripes(payload, |index, _, bytes| {
-        hashers[index].update(bytes);
-        consume(index, bytes);
+    let mut hasher = LeafHasher::new(geometry.total_count);
+    geometry.encode_stripes(payload, |_, parts| {
+        hasher.append_parts(parts);
+        consume(parts);
     });
-    MerkleTree::new(hashers.into_iter().map(|hasher| ByteArray(hasher.finalize().into())).collect())
+    MerkleTree::new(hasher.into_hashes())
 }
 
 /// The shard of `owner`, from the result of [`restore_payload`].
@@ -181,11 +182,8 @@ pub fn rebuild_shard(
 ) -> Shard {
     let owned_index = owner.to_usize() % count_distinct_shards(committee);
     let mut data = Vec::with_capacity(header.compute_shard_size(committee));
-    let tree = build_shard_tree(committee, header, payload, |index, bytes| {
-        if index == owned_index {
-            data.extend_from_slice(bytes);
-        }
-    });
+    let tree =
+        build_shard_tree(committee, header, payload, |parts| data.extend_from_slice(parts[owned_index]));
     match tree {
         Some(tree) => Shard::new(data.into(), tree.build_path(owned_index)),
         None => Shard::new(Blob::default(), Vec::new()),

@@ -10,7 +10,7 @@ use crate::limits::{
     MAX_BATCH_BEACON_ENTRY_COUNT, MAX_BATCH_PAYLOAD_BYTES, MAX_BATCH_RECORD_COUNT, MAX_CUTOFF_COUNT,
     MAX_FORCED_OUTCOME_BYTES, MAX_VALIDATOR_COUNT,
 };
-use crate::merkle::{MerkleTree, compute_root, hash_leaf};
+use crate::merkle::{MerkleTree, compute_root, hash_leaf, hash_leaves};
 use crate::{
     BeaconEntry, Blob, Committee, Digest, Domain, DrawNotice, Ed25519Signature, FormatVersion, Height,
     ProducerId, Reservation, Round, ValidatorIndex, WriterMac, WriterMacKey,
@@ -298,7 +298,7 @@ pub struct ShardSet {
 impl ShardSet {
     /// `shards` must not be empty.
     pub fn new(shards: Vec<Blob>) -> Self {
-        let tree = MerkleTree::new(shards.iter().map(|shard| hash_leaf(shard)).collect());
+        let tree = MerkleTree::new(hash_leaves(&Vec::from_iter(shards.iter().map(|shard| &shard[..]))));
         Self { shards, tree, writer_macs: Vec::new() }
     }
 

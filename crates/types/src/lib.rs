@@ -18,6 +18,7 @@ mod genesis;
 mod history;
 mod identifiers;
 mod keys;
+mod lane_hasher;
 mod lease;
 pub mod limits;
 mod log;

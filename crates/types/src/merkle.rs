@@ -2,14 +2,57 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::lane_hasher::{LANE_COUNT, LaneHasher};
 use crate::{Digest, hash_parts};
 
+const LEAF_PREFIX: u8 = 0;
+const NODE_PREFIX: u8 = 1;
+
 pub fn hash_leaf(data: &[u8]) -> Digest {
-    hash_parts(&[&[0], data])
+    hash_parts(&[&[LEAF_PREFIX], data])
 }
 
 fn hash_node(left: &Digest, right: &Digest) -> Digest {
-    hash_parts(&[&[1], &left.0, &right.0])
+    hash_parts(&[&[NODE_PREFIX], &left.0, &right.0])
+}
+
+/// The `hash_leaf` of each of `leaves`. It is faster where consecutive ones have the same length.
+pub fn hash_leaves(leaves: &[&[u8]]) -> Vec<Digest> {
+    let mut hashes = Vec::with_capacity(leaves.len());
+    let runs = leaves.chunk_by(|left, right| left.len() == right.len());
+    runs.for_each(|run| hash_messages(LEAF_PREFIX, run, &mut hashes));
+    hashes
+}
+
+/// All `messages` must have the same length.
+fn hash_messages(prefix: u8, messages: &[impl AsRef<[u8]>], hashes: &mut Vec<Digest>) {
+    for messages in messages.chunks(LANE_COUNT) {
+        let mut hasher = LaneHasher::new(messages.len(), prefix);
+        hasher.append_parts(messages);
+        hashes.extend(hasher.into_digests());
+    }
+}
+
+/// The incremental form of [`hash_leaves`], for leaves of one length.
+pub struct LeafHasher(Vec<LaneHasher>);
+
+impl LeafHasher {
+    pub fn new(leaf_count: usize) -> Self {
+        let lane_counts = (0..leaf_count).step_by(LANE_COUNT).map(|index| LANE_COUNT.min(leaf_count - index));
+        Self(lane_counts.map(|lane_count| LaneHasher::new(lane_count, LEAF_PREFIX)).collect())
+    }
+
+    /// Appends one of `parts` to each leaf. All must have the same length.
+    pub fn append_parts(&mut self, parts: &[&[u8]]) {
+        self.0
+            .iter_mut()
+            .zip(parts.chunks(LANE_COUNT))
+            .for_each(|(hasher, parts)| hasher.append_parts(parts));
+    }
+
+    pub fn into_hashes(self) -> Vec<Digest> {
+        self.0.into_iter().flat_map(LaneHasher::into_digests).collect()
+    }
 }
 
 /// All levels of a tree, from the leaf hashes to the root.
@@ -22,11 +65,14 @@ impl MerkleTree {
     pub fn new(leaf_hashes: Vec<Digest>) -> Self {
         let mut levels = vec![leaf_hashes];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
+            let (pairs, unpaired) = level.as_chunks();
+            let children = Vec::from_iter(
+                pairs.iter().map(|[left, right]| bytemuck::cast::<_, [u8; 64]>([left.0, right.0])),
+            );
+            let mut parents = Vec::with_capacity(level.len().div_ceil(2));
+            hash_messages(NODE_PREFIX, &children, &mut parents);
             // An unpaired node moves up unchanged, which equals the RFC's split at a power of two.
-            let parents = level
-                .chunks(2)
-                .map(|pair| pair.get(1).map_or(pair[0], |right| hash_node(&pair[0], right)))
-                .collect();
+            parents.extend(unpaired);
             levels.push(parents);
         }
         Self { levels }

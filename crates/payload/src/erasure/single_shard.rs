@@ -33,11 +33,8 @@ impl<'a> SingleShardEncoder<'a> {
         let mut identity = vec![0; data_count * row_bytes];
         (0..data_count).for_each(|index| identity[index * row_bytes + locate_symbol(index)] = 1);
         let mut row = Vec::new();
-        Geometry::new(committee, identity.len()).encode_stripes(&identity, |index, _, bytes| {
-            if index == shard_index {
-                row.extend_from_slice(bytes);
-            }
-        });
+        Geometry::new(committee, identity.len())
+            .encode_stripes(&identity, |_, parts| row.extend_from_slice(parts[shard_index]));
         let terms = (0..data_count).filter_map(|index| {
             let offset = locate_symbol(index);
             let coefficient =
