@@ -7,11 +7,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest as _, Sha256};
 use wildgate_types::{ByteArray, Digest, encode_value};
 use zstd::bulk::{Compressor, Decompressor};
+use zstd::zstd_safe::CParameter;
 
 use crate::Record;
 
 const PAYLOAD_FORMAT_VERSION: u8 = 1;
 const COMPRESSION_LEVEL: i32 = 1;
+/// The level's own table exceeds the L1 cache, and records match their near neighbors.
+const HASH_TABLE_BITS: u32 = 12;
 /// The limit on the sum of [`Request::count_bytes`] in one batch, which bounds decompression.
 pub const MAX_BATCH_CONTENT_BYTES: usize = 32 << 20;
 /// The three lengths in a `Directory`.
@@ -60,8 +63,13 @@ struct Directory {
 
 thread_local! {
     /// A new context would allocate and clear its hash table for every batch.
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("the compression level is valid"));
+    static COMPRESSOR: RefCell<Compressor<'static>> = create_compressor().expect("the parameters are valid").into();
+}
+
+fn create_compressor() -> std::io::Result<Compressor<'static>> {
+    let mut compressor = Compressor::new(COMPRESSION_LEVEL)?;
+    compressor.set_parameter(CParameter::HashLog(HASH_TABLE_BITS))?;
+    Ok(compressor)
 }
 
 pub(crate) fn encode_payload(requests: &[Request]) -> Vec<u8> {

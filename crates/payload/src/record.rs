@@ -153,7 +153,7 @@ pub(crate) fn write_string(output: &mut Vec<u8>, prefix: &str, text: &str) {
 
 /// `json` as text, without a byte order mark.
 pub(crate) fn decode_text(json: &[u8]) -> Result<&str, RecordError> {
-    let text = std::str::from_utf8(json)
+    let text = simdutf8::compat::from_utf8(json)
         .map_err(|error| RecordError::Malformed(format!("the JSON text is not UTF-8: {error}")))?;
     Ok(text.strip_prefix('\u{feff}').unwrap_or(text))
 }
