@@ -9,11 +9,11 @@ use ff::Field;
 use group::prime::PrimeCurveAffine;
 use group::{Curve, Group};
 
-use crate::pairing::PreparedKey;
 use crate::{
     BlsPublicKey, BlsSignature, ByteArray, Digest, GenesisError, SecretKey, SignerSet, encode_value,
     hash_parts,
 };
+use wildgate_bls12::PreparedKey;
 
 /// A validator verifies a certificate over the message that it signed last, and a leader's search
 /// for invalid shares verifies one message many times, so the last result is kept.

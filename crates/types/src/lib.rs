@@ -27,7 +27,6 @@ mod message;
 pub mod names;
 mod notice;
 mod paged_map;
-mod pairing;
 mod signature;
 mod token_bucket;
 mod tuning;

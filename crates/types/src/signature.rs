@@ -7,11 +7,11 @@ use blst::min_sig;
 use ed25519_dalek::{Signer as _, SigningKey, VerifyingKey};
 
 use crate::bls::{decode_key, verify_signatures};
-use crate::pairing::PreparedKey;
 use crate::voting_keys::VotingKeys;
 use crate::{
     ByteArray, Digest, Genesis, GenesisError, OperatorIndex, ProducerId, Round, SignerSet, hash_parts,
 };
+use wildgate_bls12::PreparedKey;
 
 /// A compressed G1 point, of either curve. The type admits no other encoding of a point.
 pub type BlsSignature = ByteArray<48>;

@@ -1,0 +1,40 @@
+# The cost of a beacon round's check
+
+## Problem
+
+Each of 100 validators verifies each round. We sampled one core at 4 kHz under `bench --workload game`, and sorted the samples by thread and by symbol.
+
+- A round took 150 ms of the core, nearly all on the idle threads. The kernel's part, for the threads and their page faults, was 3%.
+- So the guess that cold caches double a check's cost was wrong. The same pairing takes 0.75 to 0.98 ms in a loop on that machine, whose cores have busy siblings.
+- The pairing was about 1.05 ms of a check. Hashing to the curve, the signature's decoding and the two Ed25519 signatures were the rest.
+- With 45% of the core idle, a round did not show in the p99. At a block interval of 70 ms, a round that met an epoch's end moved to the voting threads, and so did the
+  end of an outage: 1.3 s of CPU time, and a p99 of 1.1 to 1.3 s for 8 s.
+
+## Options
+
+The costs of the options that were not built are operation counts, relative to a whole check.
+
+| Option | Cost | Decision |
+|---|---|---|
+| The hash and its Miller loop before the round is due | 1, of which 0.8 remains in the window | The signature still needs its own loop and the final exponentiation. |
+| The operators publish a blinded signature a period ahead, and the blinding factor when it is due | 1.2, of which 0.3 remains | More CPU time in all, and nothing for a backlog |
+| A proof of equal discrete logarithms from each operator | 0.7 | |
+| One such proof, made jointly | 0.5 | It is a threshold Schnorr signature with the beacon's key: a second exchange, and a reused nonce reveals a share. Entries without a proof still need the pairing. |
+| A witness that replaces the final exponentiation | 0.65 | Computing it costs each operator as much as 20 validators save. |
+| Fewer validators check | 0.67 | Each quorum needs an honest checker, so `2f + 1` must check. |
+| Voters trust a writer's check | 0 | [Rejected before](beacon-load.md): a false value could be committed. |
+| **The pairing with AVX-512 IFMA** | 0.5 | No message, format or rule changes, and `blst` checks its results. Other CPUs gain nothing. |
+
+An earlier estimate of that gain took the code for BN254 and scaled it by the limbs. Two things make this one cheaper. Eight limbs leave 35 spare bits, so Karatsuba's
+multiplication needs no reduction of its sums, and a product ends with one addition. The cyclotomic square takes one complex product per lane instead of two.
+
+## Result
+
+| | `blst` | IFMA |
+|---|---|---|
+| The pairing in a loop, alternately (µs) | 786, 750, 848, 949, 980 | 274, 275, 268, 398, 323 |
+| `game` on one core at an interval of 70 ms, side by side: a round's checks (ms) | 147 | 75 |
+| The checks in the 4 s after a 30 s outage; those on the voting threads (ms) | 1,050; 440 | 530; 10 |
+| The p99 of the two windows of 4 s after it (ms) | 1,117, 1,265 | 350, 462 |
+
+Both runs had one more window above 0.7 s, in which a round met an epoch's end and its checks of certificates.
