@@ -135,3 +135,21 @@ On one core the first leader's handshakes were later than its deadline, and each
 | CPU per block on one core (ms) | 52 to 66 | 58 to 69 | 55 to 74 |
 
 The mesh's 1.5 core-seconds only move under the load, and a change of leader gets up to 200 handshakes. The write latency matters more than 0.3 s of the launch, so the mesh still comes first.
+
+## Pair keys from the supervisor
+
+X25519 was still 37% of a launch on one core. The static secrets are 15 of those points, and the ephemeral keys the rest.
+
+| Option | Decision |
+|---|---|
+| Nonces instead of ephemeral keys | It keeps the static secrets, and gives up forward secrecy, as above. |
+| Eight X25519 at a time with AVX-512 IFMA | Only the static secrets come in batches. Not built. |
+| The mesh on idle CPU time | Both ends need a thread at that priority, which would hold the locks of links that a new leader needs. Not built. |
+| **The supervisor draws a key for each pair of its validators** | It holds all their keys already. The pair keys are never stored, so a recording cannot be decrypted after the network has stopped. |
+
+The mesh still comes before the timers, so nothing moves under the load. Gateways, operators and validators of different machines keep the key exchange.
+
+| First record of `hostile` (s), alternately | Before | With pair keys |
+|---|---|---|
+| 4 cores, seeds 1 to 5 | 0.94, 0.82, 0.83, 0.82, 0.82 | 0.67, 0.60, 0.62, 0.74, 0.63 |
+| One core, seeds 1 to 3 | 2.45, 2.21, 2.48 | 1.88, 1.60, 1.75 |

@@ -35,6 +35,7 @@ use wildgate_types::Peer;
 
 use crate::controller::{MachineLinks, Replica};
 use crate::node::NodeEnvironment;
+use crate::pair_keys::PairKeyIssuer;
 use crate::resume::{check_directory, record_launch, select_instance_id};
 use crate::sockets::{Listeners, bind_listeners, create_control_request, create_node_requests};
 use crate::trace::{MachineTrace, TraceCollector};
@@ -203,6 +204,7 @@ async fn prepare_supervisor(
         environment: Arc::new(NodeEnvironment {
             data_dir: data_dir.clone(),
             address_book,
+            pair_keys: PairKeyIssuer::new(&identities),
             lock,
             trace: machine_trace,
             status_changed: Notify::new(),

@@ -23,6 +23,7 @@ mod metrics;
 mod modification_times;
 mod node;
 mod openapi;
+mod pair_keys;
 mod reconcile;
 mod restored_machine;
 mod resume;

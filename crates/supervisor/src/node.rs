@@ -29,9 +29,10 @@ use wildgate_node::working_directory::expand_working_directory;
 use wildgate_node::{
     AddressBook, ConfirmedBlock, NodeConfig, NodeFaults, NodeReport, STATE_LOSS_COUNTER, run_at_low_priority,
 };
-use wildgate_types::{Height, Peer};
+use wildgate_types::{Height, NodeKeys, Peer};
 
 use crate::gateway_files::prepare_start;
+use crate::pair_keys::PairKeyIssuer;
 use crate::sockets::{Listeners, close_connections};
 use crate::trace::{MachineTrace, ProcessTrace};
 
@@ -111,6 +112,7 @@ pub(crate) struct NodeEnvironment {
     pub data_dir: DataDir,
     /// Added to a node's configuration at each start, so that the supervisor holds one copy.
     pub address_book: AddressBook,
+    pub pair_keys: PairKeyIssuer,
     pub lock: &'static DirectoryLock,
     pub trace: Arc<MachineTrace>,
     /// Notified when a node starts, exits, or changes its readiness or its counts of the app's requests.
@@ -372,7 +374,7 @@ impl NodeTask {
     }
 
     async fn start_process(&mut self) -> Result<Process> {
-        let NodeEnvironment { data_dir, address_book, lock, .. } = &*self.environment;
+        let NodeEnvironment { data_dir, address_book, pair_keys, lock, .. } = &*self.environment;
         let identity = self.config.identity;
         lock.check_held()?;
         let has_data = data_dir.has_node_data(identity)?;
@@ -409,6 +411,7 @@ impl NodeTask {
             was_network_ready: self.directive.was_network_ready,
             is_launch_complete: self.directive.is_launch_complete,
             addresses: address_book.clone(),
+            keys: NodeKeys { pair_keys: pair_keys.derive_keys(identity), ..self.config.keys.clone() },
             ..self.config.clone()
         };
         let launch = NodeLaunch {

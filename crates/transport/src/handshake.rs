@@ -7,6 +7,9 @@
 //! Both preambles and the instance id form the Noise prologue. The pre-shared key is the X25519 secret of the two
 //! genesis keys. That takes two scalar multiplications per side where `KK` takes four. It gives up
 //! only resistance to impersonation towards a node whose own key is stolen, which is faulty anyway.
+//!
+//! Two validators of one supervisor use their *pair key* instead, and nonces as their ephemeral keys. The pair key is
+//! never stored, so recorded traffic is safe once the network has stopped, and no scalar multiplication is needed.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,11 +18,11 @@ use parking_lot::Mutex;
 use snow::{HandshakeState, StatelessTransportState};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use wildgate_types::{Committee, Digest, NodeKeys, Peer, encode_value, hash_parts};
+use wildgate_types::{Committee, Digest, NodeKeys, Peer, SecretKey, encode_value, hash_parts};
 
 use crate::error::ConnectionError;
 use crate::framing::TAG_BYTES;
-use crate::noise::{ExchangeKey, KEY_BYTES, create_builder};
+use crate::noise::{ExchangeKey, KEY_BYTES, create_builder, create_nonce_builder};
 
 const MAGIC: [u8; 8] = *b"wildgate";
 pub const WIRE_VERSION: u16 = 7;
@@ -38,6 +41,7 @@ pub(crate) struct Credentials {
     secret_key: ExchangeKey,
     /// So that neither a redial nor a forged greeting costs a scalar multiplication for them.
     shared_keys: Mutex<BTreeMap<Peer, Digest>>,
+    pair_keys: BTreeMap<Peer, SecretKey>,
 }
 
 impl Credentials {
@@ -48,6 +52,7 @@ impl Credentials {
             instance_hash: hash_parts(&[instance_id.as_bytes()]),
             secret_key: ExchangeKey::new(&keys.transport.0),
             shared_keys: Mutex::default(),
+            pair_keys: keys.pair_keys.iter().map(|&(index, key)| (Peer::Validator(index), key)).collect(),
         }
     }
 
@@ -88,12 +93,20 @@ impl Credentials {
         }
     }
 
-    fn create_noise_state(&self, peer: Peer, is_dialer: bool) -> Result<HandshakeState, ConnectionError> {
-        let shared_key = self.derive_shared_key(peer)?;
+    fn create_noise_state(
+        &self,
+        peer: Peer,
+        pair_key: Option<&SecretKey>,
+        is_dialer: bool,
+    ) -> Result<HandshakeState, ConnectionError> {
+        let (builder, shared_key) = match pair_key {
+            Some(&key) => (create_nonce_builder(NOISE_PROTOCOL)?, key),
+            None => (create_builder(NOISE_PROTOCOL)?, self.derive_shared_key(peer)?),
+        };
         let identities = if is_dialer { [self.identity, peer] } else { [peer, self.identity] };
         let mut prologue = identities.map(|identity| self.encode_preamble(identity)).concat();
         prologue.extend(self.instance_hash.0);
-        let builder = create_builder(NOISE_PROTOCOL)?.prologue(&prologue)?.psk(0, &shared_key.0)?;
+        let builder = builder.prologue(&prologue)?.psk(0, &shared_key.0)?;
         Ok(if is_dialer { builder.build_initiator() } else { builder.build_responder() }?)
     }
 
@@ -110,7 +123,7 @@ impl Credentials {
         stream: &mut TcpStream,
         expected: Peer,
     ) -> Result<StatelessTransportState, ConnectionError> {
-        let mut noise = Box::new(self.create_noise_state(expected, true)?);
+        let mut noise = Box::new(self.create_noise_state(expected, self.pair_keys.get(&expected), true)?);
         stream.write_all(&self.encode_greeting(&mut noise)?).await?;
         let actual = self.check_preamble(&read_array::<PREAMBLE_BYTES>(stream).await?)?;
         if actual != expected {
@@ -145,9 +158,16 @@ impl Credentials {
     fn check_greeting(&self, greeting: &[u8]) -> Result<(Peer, Box<HandshakeState>), ConnectionError> {
         let (preamble, noise_message) = greeting.split_at(PREAMBLE_BYTES);
         let peer = self.check_preamble(preamble)?;
-        let mut noise = Box::new(self.create_noise_state(peer, false)?);
-        noise.read_message(noise_message, &mut [])?;
-        Ok((peer, noise))
+        let read_message = |pair_key| {
+            let mut noise = Box::new(self.create_noise_state(peer, pair_key, false)?);
+            noise.read_message(noise_message, &mut [])?;
+            Ok((peer, noise))
+        };
+        // The genesis key remains valid for a process that this node's supervisor has not started.
+        match self.pair_keys.get(&peer) {
+            Some(key) => read_message(Some(key)).or_else(|_| read_message(None)),
+            None => read_message(None),
+        }
     }
 }
 

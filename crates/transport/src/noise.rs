@@ -1,6 +1,6 @@
 //! The primitives of the Noise protocol: X25519 from AWS-LC, and the rest from `ring`.
 //!
-//! X25519 is the largest cost of a launch, and `snow`'s own takes over twice as long. See
+//! X25519 is the largest cost of a handshake, and `snow`'s own takes over twice as long. See
 //! `journal/launch-time.md`.
 
 use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
@@ -76,7 +76,49 @@ impl Dh for NoiseKey {
     }
 }
 
-struct Resolver;
+/// Replaces the key exchange where the pre-shared key is itself ephemeral. A `psk` pattern mixes both public keys into
+/// the session's, so random ones make it unique.
+#[derive(Default)]
+struct NonceKey([u8; KEY_BYTES]);
+
+impl Dh for NonceKey {
+    fn name(&self) -> &'static str {
+        "Nonce"
+    }
+
+    fn pub_len(&self) -> usize {
+        KEY_BYTES
+    }
+
+    fn priv_len(&self) -> usize {
+        KEY_BYTES
+    }
+
+    fn set(&mut self, nonce: &[u8]) {
+        self.0.copy_from_slice(nonce);
+    }
+
+    fn generate(&mut self, random: &mut dyn Random) -> Result<(), Error> {
+        random.try_fill_bytes(&mut self.0)
+    }
+
+    fn pubkey(&self) -> &[u8] {
+        &self.0
+    }
+
+    fn privkey(&self) -> &[u8] {
+        &self.0
+    }
+
+    fn dh(&self, _public_key: &[u8], output: &mut [u8]) -> Result<(), Error> {
+        output[..KEY_BYTES].fill(0);
+        Ok(())
+    }
+}
+
+struct Resolver {
+    create_key: fn() -> Box<dyn Dh>,
+}
 
 impl CryptoResolver for Resolver {
     fn resolve_rng(&self) -> Option<Box<dyn Random>> {
@@ -84,7 +126,7 @@ impl CryptoResolver for Resolver {
     }
 
     fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn Dh>> {
-        (*choice == DHChoice::Curve25519).then(|| Box::new(NoiseKey::default()) as _)
+        (*choice == DHChoice::Curve25519).then(self.create_key)
     }
 
     fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn Hash>> {
@@ -97,7 +139,14 @@ impl CryptoResolver for Resolver {
 }
 
 pub fn create_builder<'a>(protocol: &str) -> Result<Builder<'a>, Error> {
-    Ok(Builder::with_resolver(protocol.parse()?, Box::new(Resolver)))
+    let resolver = Resolver { create_key: || Box::new(NoiseKey::default()) };
+    Ok(Builder::with_resolver(protocol.parse()?, Box::new(resolver)))
+}
+
+/// `protocol` must have a pre-shared key, which is then the session's only secret. See [`NonceKey`].
+pub(crate) fn create_nonce_builder<'a>(protocol: &str) -> Result<Builder<'a>, Error> {
+    let resolver = Resolver { create_key: || Box::new(NonceKey::default()) };
+    Ok(Builder::with_resolver(protocol.parse()?, Box::new(resolver)))
 }
 
 #[cfg(test)]
@@ -119,6 +168,25 @@ mod tests {
             ExchangeKey::new(&second.transport.0).compute_shared_secret(noise_key.pubkey()),
             Ok(secret)
         );
+    }
+
+    #[test]
+    fn handshakes_with_one_pair_key_have_distinct_session_keys() {
+        let encrypt_message = |()| {
+            let create = || {
+                create_nonce_builder("Noise_NNpsk0_25519_AESGCM_SHA256").unwrap().psk(0, &[1; 32]).unwrap()
+            };
+            let (mut dialer, mut listener) =
+                (create().build_initiator().unwrap(), create().build_responder().unwrap());
+            let mut message = [0; KEY_BYTES + 16];
+            dialer.write_message(&[], &mut message).unwrap();
+            listener.read_message(&message, &mut []).unwrap();
+            listener.write_message(&[], &mut message).unwrap();
+            listener.into_transport_mode().unwrap().write_message(&[0; KEY_BYTES], &mut message).unwrap();
+            message
+        };
+        let [first, second] = [(); 2].map(encrypt_message);
+        assert_ne!(first, second);
     }
 
     #[test]

@@ -61,13 +61,16 @@ impl Network {
     }
 
     fn start_custom_node(&self, identity: Peer, committee: Arc<Committee>, key_seed: u64) -> Node {
+        self.start_node_with_keys(identity, committee, NodeKeys::derive_from_seed(key_seed, identity))
+    }
+
+    fn start_node_with_keys(&self, identity: Peer, committee: Arc<Committee>, keys: NodeKeys) -> Node {
         let addresses = self.list_addresses();
         let listener = match identity {
             Peer::Validator(index) => Some(self.listeners[index.to_usize()].try_clone().unwrap()),
             _ => None,
         };
         let (faults, receiver) = watch::channel(NodeFaults::default());
-        let keys = NodeKeys::derive_from_seed(key_seed, identity);
         let (transport, events) =
             Transport::start(committee, identity, &keys, addresses, listener, receiver).unwrap();
         Node { transport, events, faults }
@@ -222,6 +225,30 @@ async fn a_peer_with_the_wrong_key_is_refused() {
     let mut producer = network.start_custom_node(PRODUCER, network.committee.clone(), SEED + 1);
     producer.wait_for_event(TransportEvent::Disconnected(FIRST)).await;
     assert!(validator.events.try_recv().is_err());
+}
+
+#[tokio::test]
+async fn a_dialer_needs_the_pair_key_or_its_genesis_key() {
+    let build_keys = |identity, key_seed, other_index, pair_key: Option<u8>| NodeKeys {
+        pair_keys: Vec::from_iter(pair_key.map(|byte| (ValidatorIndex(other_index), ByteArray([byte; 32])))),
+        ..NodeKeys::derive_from_seed(key_seed, identity)
+    };
+    for (key_seed, pair_key, is_accepted) in
+        [(SEED + 1, Some(1), true), (SEED, None, true), (SEED + 1, Some(2), false), (SEED + 1, None, false)]
+    {
+        let network = Network::new();
+        let start_node =
+            |identity, keys| network.start_node_with_keys(identity, network.committee.clone(), keys);
+        let mut listener = start_node(SECOND, build_keys(SECOND, SEED, 0, Some(1)));
+        let mut dialer = start_node(FIRST, build_keys(FIRST, key_seed, 1, pair_key));
+        dialer.transport.send(SECOND, &create_message(0));
+        if is_accepted {
+            assert_eq!(listener.receive_message().await, (FIRST, create_message(0)));
+        } else {
+            dialer.wait_for_event(TransportEvent::Disconnected(SECOND)).await;
+            assert!(!listener.transport.is_connected(FIRST));
+        }
+    }
 }
 
 #[tokio::test]

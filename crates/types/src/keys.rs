@@ -19,6 +19,9 @@ pub struct NodeKeys {
     pub ed25519: SecretKey,
     /// An X25519 private key.
     pub transport: SecretKey,
+    /// A validator's key with each other one of its supervisor, which draws them at its launch and never stores them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pair_keys: Vec<(ValidatorIndex, SecretKey)>,
 }
 
 fn derive_scalar(seed: u64, label: &impl borsh::BorshSerialize) -> Scalar {
@@ -52,7 +55,12 @@ impl NodeKeys {
             _ => ByteArray(derive_scalar(seed, &peer).to_bytes_be()),
         };
         let derive_key = |label: &str| hash_value(Domain::Key, &(seed, label, peer));
-        Self { bls, ed25519: derive_key("ed25519"), transport: derive_key("transport") }
+        Self {
+            bls,
+            ed25519: derive_key("ed25519"),
+            transport: derive_key("transport"),
+            pair_keys: Vec::new(),
+        }
     }
 
     pub fn derive_transport_key(&self) -> TransportKey {
