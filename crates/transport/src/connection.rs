@@ -116,22 +116,34 @@ impl Reader {
     pub fn pop_message(&mut self, link: &Link) -> Result<Option<Message>, ConnectionError> {
         let message = self.decoder.pop_message()?;
         if message.is_some() || std::mem::take(&mut self.has_new_bytes) {
-            let is_receiving = message.is_none() && self.decoder.has_pending_bytes();
-            if std::mem::replace(&mut self.is_receiving, is_receiving) || is_receiving {
-                link.set_receiving(is_receiving);
-            }
+            self.set_receiving(link, message.is_none() && self.decoder.has_pending_bytes());
         }
         Ok(message)
     }
 
-    /// Reads once. `buffer` is scratch space.
-    pub fn read_socket(&mut self, buffer: &mut [u8]) -> Result<ReadCounts, ConnectionError> {
+    fn set_receiving(&mut self, link: &Link, is_receiving: bool) {
+        if std::mem::replace(&mut self.is_receiving, is_receiving) || is_receiving {
+            link.set_receiving(is_receiving);
+        }
+    }
+
+    /// Reads once. `buffer` is scratch space. See [`Decoder::push_bytes`] for `first_message`.
+    pub fn read_socket(
+        &mut self,
+        link: &Link,
+        buffer: &mut [u8],
+        first_message: &mut Option<Message>,
+    ) -> Result<ReadCounts, ConnectionError> {
         match self.socket.as_ref().read(buffer) {
             Ok(0) => Err(ConnectionError::Closed),
             Ok(byte_count) => {
                 self.is_readable = byte_count == buffer.len() || self.is_closing;
                 self.has_new_bytes = true;
-                Ok(ReadCounts { byte_count, chunk_count: self.decoder.push_bytes(&buffer[..byte_count])? })
+                let chunk_count = self.decoder.push_bytes(&mut buffer[..byte_count], first_message)?;
+                if first_message.is_some() {
+                    self.set_receiving(link, false);
+                }
+                Ok(ReadCounts { byte_count, chunk_count })
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                 self.is_readable = false;

@@ -185,7 +185,7 @@ async fn dial_peer(
         endpoint.send_notice(Notice::DialFailed(link.peer, ConnectionError::Timeout(RESPONSE_TIMEOUT))).await;
         sleep(HANDSHAKE_TIMEOUT).await;
     };
-    let cipher = tokio::select! {
+    let mut ciphers = tokio::select! {
         biased;
         result = endpoint.credentials.initiate_handshake(&mut stream, link.peer) => result?,
         () = expire_handshake => return Err(ConnectionError::Timeout(RESPONSE_TIMEOUT)),
@@ -194,8 +194,8 @@ async fn dial_peer(
     if link.is_connected() {
         return Ok(None);
     }
-    confirm_handshake(&mut stream, &cipher).await?;
-    Ok(Some(Notice::from_handshake(link.peer, Direction::Dialed, stream, cipher)?))
+    confirm_handshake(&mut stream, &mut ciphers).await?;
+    Ok(Some(Notice::from_handshake(link.peer, Direction::Dialed, stream, ciphers)?))
 }
 
 #[cfg(test)]

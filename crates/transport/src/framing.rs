@@ -4,21 +4,16 @@
 //! cut into chunks, each sent as a little-endian `u16` length and a Noise ciphertext. An empty chunk aborts the
 //! incomplete frame before it, and is otherwise a keepalive. An empty frame closes an idle connection.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
-use snow::StatelessTransportState;
 use wildgate_types::limits::{
     MAX_BATCH_PAYLOAD_BYTES, MAX_CUTOFF_QUERY_COUNT, MAX_FORCED_OUTCOME_BYTES, MAX_QUERY_RANGE_COUNT,
     MAX_SIGNED_RANGE_COUNT,
 };
 use wildgate_types::{Committee, Message, Peer, compute_shard_size, count_distinct_shards};
 
+use crate::cipher::{Cipher, TAG_BYTES};
 use crate::error::ConnectionError;
 
-/// Nonce 0 is used by the handshake's confirmation.
-const FIRST_DATA_NONCE: u64 = 1;
-pub(crate) const TAG_BYTES: usize = 16;
 pub(crate) const MAX_CHUNK_PLAINTEXT_BYTES: usize = u16::MAX as usize - TAG_BYTES;
 const FRAME_PREFIX_BYTES: usize = size_of::<u32>();
 pub(crate) const CLOSE_FRAME: [u8; FRAME_PREFIX_BYTES] = 0_u32.to_le_bytes();
@@ -71,33 +66,19 @@ pub(crate) fn get_message_tag(frame: &[u8]) -> usize {
     frame[FRAME_PREFIX_BYTES].into()
 }
 
-pub(crate) struct Encryptor {
-    cipher: Arc<StatelessTransportState>,
-    nonce: u64,
-}
-
-impl Encryptor {
-    pub fn new(cipher: Arc<StatelessTransportState>) -> Self {
-        Self { cipher, nonce: FIRST_DATA_NONCE }
-    }
-
-    /// Appends one chunk to `output`. `plaintext` has at most `MAX_CHUNK_PLAINTEXT_BYTES`.
-    pub fn encrypt_chunk(&mut self, plaintext: &[u8], output: &mut Vec<u8>) {
-        let byte_count = plaintext.len() + TAG_BYTES;
-        output.extend_from_slice(&(byte_count as u16).to_le_bytes());
-        let start = output.len();
-        output.resize(start + byte_count, 0);
-        let result = self.cipher.write_message(self.nonce, plaintext, &mut output[start..]);
-        result.expect("the chunk is within the Noise size limit");
-        self.nonce += 1;
-    }
+/// Appends one chunk to `output`. `plaintext` has at most `MAX_CHUNK_PLAINTEXT_BYTES`.
+pub(crate) fn encrypt_chunk(cipher: &mut Cipher, plaintext: &[u8], output: &mut Vec<u8>) {
+    output.extend_from_slice(&((plaintext.len() + TAG_BYTES) as u16).to_le_bytes());
+    let start = output.len();
+    output.extend_from_slice(plaintext);
+    let tag = cipher.encrypt_bytes(&mut output[start..]);
+    output.extend_from_slice(&tag);
 }
 
 /// Turns received bytes into messages. It holds no buffer between messages, and it allocates for
 /// the bytes that have arrived, never for a declared length.
 pub(crate) struct Decoder {
-    cipher: Arc<StatelessTransportState>,
-    nonce: u64,
+    cipher: Cipher,
     frame_limit: usize,
     partial_chunk: Vec<u8>,
     plaintext: Vec<u8>,
@@ -105,9 +86,9 @@ pub(crate) struct Decoder {
 }
 
 impl Decoder {
-    pub fn new(cipher: Arc<StatelessTransportState>, frame_limit: usize) -> Self {
+    pub fn new(cipher: Cipher, frame_limit: usize) -> Self {
         let (partial_chunk, plaintext) = (Vec::new(), Vec::new());
-        Self { cipher, nonce: FIRST_DATA_NONCE, frame_limit, partial_chunk, plaintext, plaintext_offset: 0 }
+        Self { cipher, frame_limit, partial_chunk, plaintext, plaintext_offset: 0 }
     }
 
     pub fn raise_frame_limit(&mut self, frame_limit: usize) {
@@ -128,39 +109,49 @@ impl Decoder {
         self.plaintext.shrink_to_fit();
     }
 
-    /// Returns the count of decrypted chunks.
-    pub fn push_bytes(&mut self, bytes: &[u8]) -> Result<usize, ConnectionError> {
-        let (first_nonce, mut has_aborted) = (self.nonce, false);
+    /// Decrypts `bytes` in place, and returns the count of chunks. If the next message is a whole chunk, it is decoded
+    /// from there into `first_message`, which must be `None`. It then precedes those of [`Self::pop_message`].
+    pub fn push_bytes(
+        &mut self,
+        bytes: &mut [u8],
+        first_message: &mut Option<Message>,
+    ) -> Result<usize, ConnectionError> {
+        let (mut chunk_count, mut has_aborted) = (0, false);
         let mut joined = std::mem::take(&mut self.partial_chunk);
         let mut remaining = if joined.is_empty() {
             bytes
         } else {
             joined.extend_from_slice(bytes);
-            &joined
+            &mut joined
         };
-        while let Some((ciphertext, rest)) = split_chunk(remaining) {
-            let start = self.plaintext.len();
-            // With room for the tag, the cipher decrypts in place instead of in a temporary buffer.
-            self.plaintext.resize(start + ciphertext.len(), 0);
-            let byte_count =
-                self.cipher.read_message(self.nonce, ciphertext, &mut self.plaintext[start..])?;
-            self.plaintext.truncate(start + byte_count);
+        while let Some(end) = find_chunk_end(remaining) {
+            let (chunk, rest) = remaining.split_at_mut(end);
+            let plaintext = self.cipher.decrypt_bytes(&mut chunk[CHUNK_PREFIX_BYTES..])?;
+            if self.plaintext.is_empty()
+                && first_message.is_none()
+                && let Some(frame) = self.find_frame(plaintext)?
+                && FRAME_PREFIX_BYTES + frame.len() == plaintext.len()
+            {
+                *first_message = Some(decode_message(frame)?);
+            } else {
+                self.plaintext.extend_from_slice(plaintext);
+            }
             // An honest peer aborts only a frame of several chunks, so repeated aborts cause no search.
-            if byte_count == 0 && !std::mem::replace(&mut has_aborted, true) {
+            if plaintext.is_empty() && !std::mem::replace(&mut has_aborted, true) {
                 self.discard_incomplete_frame();
             }
-            has_aborted &= byte_count < MAX_CHUNK_PLAINTEXT_BYTES;
-            self.nonce += 1;
+            has_aborted &= plaintext.len() < MAX_CHUNK_PLAINTEXT_BYTES;
+            chunk_count += 1;
             remaining = rest;
         }
         self.partial_chunk = remaining.to_vec();
-        Ok((self.nonce - first_nonce) as usize)
+        Ok(chunk_count)
     }
 
     /// Returns `None` if the next frame is incomplete.
     pub fn pop_message(&mut self) -> Result<Option<Message>, ConnectionError> {
-        let frame = self.find_frame()?;
-        let message = frame.map(borsh::from_slice).transpose().map_err(ConnectionError::Malformed)?;
+        let frame = self.find_frame(&self.plaintext[self.plaintext_offset..])?;
+        let message = frame.map(decode_message).transpose()?;
         self.plaintext_offset += frame.map_or(0, |frame| FRAME_PREFIX_BYTES + frame.len());
         // The copy is at most one read long, and it releases the memory of a large frame at once.
         let is_mostly_consumed = self.plaintext_offset * 2 > self.plaintext.len();
@@ -170,10 +161,9 @@ impl Decoder {
         Ok(message)
     }
 
-    fn find_frame(&self) -> Result<Option<&[u8]>, ConnectionError> {
-        let Some((byte_count, body)) = split_frame(&self.plaintext[self.plaintext_offset..]) else {
-            return Ok(None);
-        };
+    /// The body of the first frame of `plaintext`; `None` if it is incomplete.
+    fn find_frame<'a>(&self, plaintext: &'a [u8]) -> Result<Option<&'a [u8]>, ConnectionError> {
+        let Some((byte_count, body)) = split_frame(plaintext) else { return Ok(None) };
         if byte_count == 0 {
             return Err(ConnectionError::Idle);
         }
@@ -189,9 +179,14 @@ fn split_frame(bytes: &[u8]) -> Option<(usize, &[u8])> {
     bytes.split_first_chunk().map(|(prefix, body)| (u32::from_le_bytes(*prefix) as usize, body))
 }
 
-fn split_chunk(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
-    let (prefix, rest) = bytes.split_first_chunk::<CHUNK_PREFIX_BYTES>()?;
-    rest.split_at_checked(u16::from_le_bytes(*prefix).into())
+fn decode_message(frame: &[u8]) -> Result<Message, ConnectionError> {
+    borsh::from_slice(frame).map_err(ConnectionError::Malformed)
+}
+
+/// `None` if the first chunk of `bytes` is incomplete.
+fn find_chunk_end(bytes: &[u8]) -> Option<usize> {
+    let end = CHUNK_PREFIX_BYTES + usize::from(u16::from_le_bytes(*bytes.first_chunk()?));
+    (end <= bytes.len()).then_some(end)
 }
 
 #[cfg(test)]

@@ -15,13 +15,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use snow::{HandshakeState, StatelessTransportState};
+use snow::HandshakeState;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use wildgate_types::{Committee, Digest, NodeKeys, Peer, SecretKey, encode_value, hash_parts};
 
+use crate::cipher::{CipherPair, TAG_BYTES};
 use crate::error::ConnectionError;
-use crate::framing::TAG_BYTES;
 use crate::noise::{ExchangeKey, KEY_BYTES, create_builder, create_nonce_builder};
 
 const MAGIC: [u8; 8] = *b"wildgate";
@@ -122,7 +122,7 @@ impl Credentials {
         &self,
         stream: &mut TcpStream,
         expected: Peer,
-    ) -> Result<StatelessTransportState, ConnectionError> {
+    ) -> Result<CipherPair, ConnectionError> {
         let mut noise = Box::new(self.create_noise_state(expected, self.pair_keys.get(&expected), true)?);
         stream.write_all(&self.encode_greeting(&mut noise)?).await?;
         let actual = self.check_preamble(&read_array::<PREAMBLE_BYTES>(stream).await?)?;
@@ -130,7 +130,7 @@ impl Credentials {
             return Err(ConnectionError::Identity { expected, actual });
         }
         noise.read_message(&read_array::<NOISE_MESSAGE_BYTES>(stream).await?, &mut [])?;
-        Ok(noise.into_stateless_transport_mode()?)
+        Ok(CipherPair::from_handshake(noise))
     }
 
     /// All of the listener's steps. `admit_peer` runs once the greeting proves its sender, before the key exchange.
@@ -138,7 +138,7 @@ impl Credentials {
         &self,
         stream: &mut TcpStream,
         admit_peer: impl AsyncFnOnce(Peer) -> Result<(), ConnectionError>,
-    ) -> Result<(Peer, StatelessTransportState), ConnectionError> {
+    ) -> Result<(Peer, CipherPair), ConnectionError> {
         let greeting = read_array::<{ PREAMBLE_BYTES + NOISE_MESSAGE_BYTES }>(stream).await?;
         let (peer, mut noise) = match self.check_greeting(&greeting) {
             Ok(accepted) => accepted,
@@ -150,9 +150,9 @@ impl Credentials {
         };
         admit_peer(peer).await?;
         stream.write_all(&self.encode_greeting(&mut noise)?).await?;
-        let cipher = noise.into_stateless_transport_mode()?;
-        cipher.read_message(0, &read_array::<TAG_BYTES>(stream).await?, &mut [0; TAG_BYTES])?;
-        Ok((peer, cipher))
+        let mut ciphers = CipherPair::from_handshake(noise);
+        ciphers.receiving.decrypt_bytes(&mut read_array::<TAG_BYTES>(stream).await?)?;
+        Ok((peer, ciphers))
     }
 
     fn check_greeting(&self, greeting: &[u8]) -> Result<(Peer, Box<HandshakeState>), ConnectionError> {
@@ -174,11 +174,9 @@ impl Credentials {
 /// The dialer's step 3.
 pub(crate) async fn confirm_handshake(
     stream: &mut TcpStream,
-    cipher: &StatelessTransportState,
+    ciphers: &mut CipherPair,
 ) -> Result<(), ConnectionError> {
-    let mut confirmation = [0; TAG_BYTES];
-    cipher.write_message(0, &[], &mut confirmation)?;
-    Ok(stream.write_all(&confirmation).await?)
+    Ok(stream.write_all(&ciphers.sending.encrypt_bytes(&mut [])).await?)
 }
 
 async fn read_array<const LENGTH: usize>(stream: &mut TcpStream) -> Result<[u8; LENGTH], ConnectionError> {

@@ -15,6 +15,7 @@
 mod async_poller;
 mod backlog;
 mod block_requests;
+mod cipher;
 mod connection;
 mod dial_window;
 mod dialer;

@@ -66,8 +66,8 @@ async fn authenticate_peer(
         let admit_peer = async |peer: Peer| {
             endpoint.wait_for_handshake_budget(&endpoint.links[peer], Direction::Accepted).await
         };
-        let (peer, cipher) = endpoint.credentials.accept_handshake(&mut stream, admit_peer).await?;
-        Ok(Notice::from_handshake(peer, Direction::Accepted, stream, cipher)?)
+        let (peer, ciphers) = endpoint.credentials.accept_handshake(&mut stream, admit_peer).await?;
+        Ok(Notice::from_handshake(peer, Direction::Accepted, stream, ciphers)?)
     });
     match handshake.await.unwrap_or(Err(ConnectionError::Timeout(HANDSHAKE_TIMEOUT))) {
         Ok(connection) => endpoint.send_notice(connection).await,

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use mio::net::TcpStream;
 
-use crate::framing::{Encryptor, MAX_CHUNK_PLAINTEXT_BYTES};
+use crate::cipher::Cipher;
+use crate::framing::{MAX_CHUNK_PLAINTEXT_BYTES, encrypt_chunk};
 use crate::round_trip::read_unsent_bytes;
 
 /// Frames are encrypted only as the socket drains, in writes of about this size.
@@ -105,13 +106,13 @@ impl Outbox {
         }
     }
 
-    fn encrypt_released_frames(&mut self, encryptor: &mut Encryptor, now: Instant) -> Vec<u8> {
+    fn encrypt_released_frames(&mut self, cipher: &mut Cipher, now: Instant) -> Vec<u8> {
         let mut output = Vec::with_capacity(self.byte_count.min(WRITE_BYTES).next_multiple_of(64) + 64);
         while output.len() < WRITE_BYTES
             && let Some(frame) = self.frames.front().filter(|frame| frame.release_time <= now)
         {
             let end = frame.bytes.len().min(self.front_offset + MAX_CHUNK_PLAINTEXT_BYTES);
-            encryptor.encrypt_chunk(&frame.bytes[self.front_offset..end], &mut output);
+            encrypt_chunk(cipher, &frame.bytes[self.front_offset..end], &mut output);
             self.front_offset = end;
             if end == frame.bytes.len() {
                 self.pop_frame();
@@ -123,15 +124,15 @@ impl Outbox {
 
 pub(crate) struct Writer {
     socket: Arc<TcpStream>,
-    encryptor: Encryptor,
+    cipher: Cipher,
     /// Encrypted, and written up to `written_count`. Has no capacity once all is written.
     unsent: Vec<u8>,
     written_count: usize,
 }
 
 impl Writer {
-    pub fn new(socket: Arc<TcpStream>, encryptor: Encryptor) -> Self {
-        Self { socket, encryptor, unsent: Vec::new(), written_count: 0 }
+    pub fn new(socket: Arc<TcpStream>, cipher: Cipher) -> Self {
+        Self { socket, cipher, unsent: Vec::new(), written_count: 0 }
     }
 
     pub fn get_stream(&self) -> &TcpStream {
@@ -149,7 +150,7 @@ impl Writer {
 
     /// Writes one chunk without an outbox, and so without the delay of a fault. No frame may be incomplete.
     pub fn write_chunk(&mut self, plaintext: &[u8]) {
-        self.encryptor.encrypt_chunk(plaintext, &mut self.unsent);
+        encrypt_chunk(&mut self.cipher, plaintext, &mut self.unsent);
         // The poller sees a failed socket at its next read.
         let _ = self.flush_outbox(&mut Outbox::default(), Instant::now());
     }
@@ -161,7 +162,7 @@ impl Writer {
                 match outbox.frames.front().map(|frame| frame.release_time) {
                     None => return Ok(FlushOutcome::Drained),
                     Some(time) if time > now => return Ok(FlushOutcome::DelayedUntil(time)),
-                    Some(_) => self.unsent = outbox.encrypt_released_frames(&mut self.encryptor, now),
+                    Some(_) => self.unsent = outbox.encrypt_released_frames(&mut self.cipher, now),
                 }
             }
             match self.socket.as_ref().write(&self.unsent[self.written_count..]) {

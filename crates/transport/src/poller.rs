@@ -12,17 +12,17 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use mio::{Interest, Token};
-use snow::StatelessTransportState;
 use tokio::sync::mpsc;
 use wildgate_types::{Message, Peer};
 
 use crate::backlog::Backlog;
+use crate::cipher::CipherPair;
 use crate::connection::{ReadCounts, Reader};
 use crate::dialer::{DialPriority, ensure_dialer};
 use crate::endpoint::Endpoint;
 use crate::error::ConnectionError;
 use crate::event::TransportEvent;
-use crate::framing::{Decoder, Encryptor, compute_frame_limit};
+use crate::framing::{Decoder, compute_frame_limit};
 use crate::idle_links::check_idle_links;
 use crate::link::{Connection, Direction, Link, LinkNeed};
 use crate::link_faults::ensure_release_timer;
@@ -44,7 +44,7 @@ pub(crate) enum Notice {
         peer: Peer,
         direction: Direction,
         socket: mio::net::TcpStream,
-        cipher: Arc<StatelessTransportState>,
+        ciphers: CipherPair,
     },
     DialFailed(Peer, ConnectionError),
     /// A link fault no longer drops the messages for this peer.
@@ -57,10 +57,10 @@ impl Notice {
         peer: Peer,
         direction: Direction,
         stream: tokio::net::TcpStream,
-        cipher: StatelessTransportState,
+        ciphers: CipherPair,
     ) -> io::Result<Self> {
         let socket = mio::net::TcpStream::from_std(stream.into_std()?);
-        Ok(Self::Authenticated { peer, direction, socket, cipher: Arc::new(cipher) })
+        Ok(Self::Authenticated { peer, direction, socket, ciphers })
     }
 }
 
@@ -253,17 +253,22 @@ impl Poller {
         let link_index = decode_token(token).0;
         let link = &self.endpoint.links[link_index];
         let (peer, budget) = (link.peer, &mut self.budgets[link_index]);
+        // The message that a read has decoded from the shared buffer. The budget that allowed the read covers it.
+        let mut message = None;
         while self.turn.message_count < MAX_TURN_MESSAGE_COUNT {
             let is_reading_ahead = self.limits.is_message_rate_exceeded(budget, self.now);
             let is_blocked = self.limits.is_work_exceeded(budget, self.now)
                 || is_reading_ahead
                     && (reader.backlog.is_full() || !self.limits.allows_read_ahead(budget, self.now));
             self.turn.is_throttled = is_blocked || is_reading_ahead;
-            if is_blocked {
-                break;
+            if message.is_none() {
+                if is_blocked {
+                    break;
+                }
+                let held = if is_reading_ahead { None } else { reader.backlog.pop_message() };
+                message = held.map_or_else(|| reader.pop_message(link), |held| Ok(Some(held)))?;
             }
-            let held = if is_reading_ahead { None } else { reader.backlog.pop_message() };
-            if let Some(message) = held.map_or_else(|| reader.pop_message(link), |held| Ok(Some(held)))? {
+            if let Some(message) = message.take() {
                 if is_reading_ahead && !is_shard_transfer(&message) {
                     self.limits.charge_work(budget, peer, self.now, 1, 0);
                     self.limits.charge_read_ahead(budget, self.now);
@@ -283,7 +288,7 @@ impl Poller {
                 break;
             }
             let ReadCounts { byte_count, chunk_count } =
-                reader.read_socket(self.buffer.get_bytes(self.now))?;
+                reader.read_socket(link, self.buffer.get_bytes(self.now), &mut message)?;
             link.record_traffic();
             self.buffer.record_read(self.now, byte_count);
             self.limits.charge_work(budget, peer, self.now, 1 + chunk_count, byte_count);
@@ -315,8 +320,8 @@ impl Poller {
     #[cold]
     fn apply_notice(&mut self, notice: Notice) -> Option<TransportEvent> {
         match notice {
-            Notice::Authenticated { peer, direction, socket, cipher } => {
-                self.add_connection(peer, direction, socket, cipher)
+            Notice::Authenticated { peer, direction, socket, ciphers } => {
+                self.add_connection(peer, direction, socket, ciphers)
             }
             Notice::DialFailed(peer, error) => self.endpoint.links[peer].record_dial_error(&error),
             Notice::IdleCheck => {
@@ -334,7 +339,7 @@ impl Poller {
         peer: Peer,
         direction: Direction,
         mut socket: mio::net::TcpStream,
-        cipher: Arc<StatelessTransportState>,
+        ciphers: CipherPair,
     ) -> Option<TransportEvent> {
         let Endpoint { links, credentials, .. } = &*self.endpoint;
         let link_index = links.find_index(peer)?;
@@ -343,12 +348,14 @@ impl Poller {
         let registration =
             self.poll.registry().register(&mut socket, token, Interest::READABLE | Interest::WRITABLE);
         let socket = Arc::new(socket);
-        let writer = Writer::new(socket.clone(), Encryptor::new(cipher.clone()));
+        let writer = Writer::new(socket.clone(), ciphers.sending);
         for replaced in links[link_index].add_connection(Connection { direction, writer }) {
             self.slots[encode_token(link_index, replaced).0].reader = None;
         }
-        let mut decoder =
-            Decoder::new(cipher, compute_frame_limit(&credentials.committee, peer, credentials.identity));
+        let mut decoder = Decoder::new(
+            ciphers.receiving,
+            compute_frame_limit(&credentials.committee, peer, credentials.identity),
+        );
         if matches!(peer, Peer::Validator(_)) {
             decoder.raise_frame_limit(self.raised_frame_limit);
         }
