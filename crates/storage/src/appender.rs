@@ -12,8 +12,8 @@ use crate::tail::{PAGE_BYTES, Page, Tail, find_page_start};
 const ZEROED_CHUNK_PAGE_COUNT: u64 = 64;
 /// Zeroing doubles the bytes written, so it stops paying once an fsync covers more than this.
 const MAX_ZEROING_FSYNC_BYTES: u64 = 32 << 10;
-/// A larger append goes to the page cache at once, which bounds the memory of the tail.
-const MAX_TAIL_APPEND_BYTES: usize = 128 << 10;
+/// A larger append goes to the page cache at once, where its readers find it after the tail has dropped it.
+const MAX_DIRECT_APPEND_BYTES: usize = 128 << 10;
 
 static ZERO_PAGE: Page = Page([0; PAGE_BYTES]);
 
@@ -51,19 +51,13 @@ impl Appender {
         self.end_offset - self.durable_offset
     }
 
-    /// Readers of `frames` see `bytes` at once. The file may lack them until the next write or fsync.
-    pub fn push_bytes(&mut self, frames: &FrameFile, bytes: &[u8]) -> io::Result<()> {
-        let end_offset = self.end_offset + bytes.len() as u64;
-        if bytes.len() <= MAX_TAIL_APPEND_BYTES {
-            frames.tail.write().push_bytes(bytes);
-        } else {
+    /// Accounts for the bytes that the caller has added to the tail of `frames`, where readers see them at once. The file
+    /// may lack them until the next write or fsync.
+    pub fn finish_append(&mut self, frames: &FrameFile) -> io::Result<()> {
+        let start_offset = std::mem::replace(&mut self.end_offset, frames.tail.read().get_end_offset());
+        if (self.end_offset - start_offset) as usize > MAX_DIRECT_APPEND_BYTES {
             self.write_buffered(frames)?;
-            frames.file.write_all_at(bytes, self.end_offset)?;
-            let partial_page = &bytes[bytes.len() - end_offset as usize % PAGE_BYTES..];
-            *frames.tail.write() = Tail::new(end_offset, partial_page);
-            self.written_offset = end_offset;
         }
-        self.end_offset = end_offset;
         Ok(())
     }
 
@@ -126,6 +120,8 @@ impl Appender {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write as _;
+
     use super::*;
 
     #[test]
@@ -136,8 +132,9 @@ mod tests {
             // It is read-only, so the first direct write fails.
             let direct_file = has_direct_file.then(|| File::open(&file).unwrap());
             let (mut appender, mut expected) = (Appender::new(&frames, direct_file, 0).unwrap(), Vec::new());
-            for (byte, size) in (1..).zip([100, 5_000, MAX_TAIL_APPEND_BYTES + 1, 60_000, 1]) {
-                appender.push_bytes(&frames, &vec![byte; size]).unwrap();
+            for (byte, size) in (1..).zip([100, 5_000, MAX_DIRECT_APPEND_BYTES + 1, 60_000, 1]) {
+                frames.tail.write().write_all(&vec![byte; size]).unwrap();
+                appender.finish_append(&frames).unwrap();
                 appender.fsync_file(&frames).unwrap();
                 expected.resize(expected.len() + size, byte);
                 assert!(std::fs::read(&file).unwrap() == expected, "size is {size}");

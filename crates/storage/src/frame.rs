@@ -177,7 +177,7 @@ pub struct BodyCodec {
 
 impl BodyCodec {
     /// Appends the body of `record` to `output`.
-    pub fn encode_record(&mut self, record: &LogRecord, output: &mut Vec<u8>) -> FrameKind {
+    pub fn encode_record(&mut self, record: &LogRecord, output: &mut Tail) -> FrameKind {
         let latest = self.latest_certificate.as_ref();
         let omit_latest = |certificate| Some(certificate).filter(|&certificate| Some(certificate) != latest);
         let (kind, result) = match record {
@@ -199,7 +199,7 @@ impl BodyCodec {
             }
             LogRecord::Commit(certificate) => (FrameKind::Commit, omit_latest(certificate).serialize(output)),
         };
-        result.expect("a Vec accepts every write");
+        result.expect("a tail accepts every write");
         kind
     }
 

@@ -88,7 +88,7 @@ impl Log {
     /// Like [`Self::append`] for a caller that is about to fsync, which then takes one direct write. Until then, only
     /// the readers of this process see `records`, and its exit loses them.
     pub fn append_before_fsync(&mut self, records: &[LogRecord]) -> Result<(), StorageError> {
-        self.writer.append_with(records, Appender::push_bytes)?;
+        self.writer.append_to_tail(records)?;
         self.append_sealed_data(records)
     }
 

@@ -1,6 +1,6 @@
 //! Appends records to one active file, and applies them to its index.
 
-use std::io;
+use std::io::{self, Write as _};
 use std::sync::Arc;
 
 use wildgate_types::LogRecord;
@@ -28,23 +28,29 @@ impl FileWriter {
     }
 
     pub fn append(&mut self, records: &[LogRecord]) -> Result<(), StorageError> {
-        self.append_with(records, |appender, frames, bytes| {
-            appender.push_bytes(frames, bytes)?;
+        self.append_with(records, |appender, frames| {
+            appender.finish_append(frames)?;
             appender.write_buffered(frames)
         })
     }
 
+    /// Leaves the write to the next [`Self::append`] or fsync, unless `records` are large.
+    pub fn append_to_tail(&mut self, records: &[LogRecord]) -> Result<(), StorageError> {
+        self.append_with(records, Appender::finish_append)
+    }
+
     /// Skips the data of sealed heights.
-    pub fn append_with(
+    fn append_with(
         &mut self,
         records: &[LogRecord],
-        store_bytes: fn(&mut Appender, &FrameFile, &[u8]) -> io::Result<()>,
+        store_bytes: fn(&mut Appender, &FrameFile) -> io::Result<()>,
     ) -> Result<(), StorageError> {
-        let (bytes, frames) = self.encode_frames(records);
+        self.check_failure()?;
+        let frames = self.encode_frames(records);
         if frames.is_empty() {
             return Ok(());
         }
-        self.run_operation(|appender, frames| store_bytes(appender, frames, &bytes))?;
+        self.run_operation(store_bytes)?;
 
         let mut index = self.file.index.lock();
         let mut result = Ok(());
@@ -70,8 +76,10 @@ impl FileWriter {
         self.run_operation(Appender::fsync_file)
     }
 
-    fn encode_frames<'a>(&mut self, records: &'a [LogRecord]) -> (Vec<u8>, Vec<(Location, &'a LogRecord)>) {
-        let mut bytes = Vec::with_capacity(records.iter().map(estimate_frame_size).sum());
+    /// Adds the frames to the tail.
+    fn encode_frames<'a>(&mut self, records: &'a [LogRecord]) -> Vec<(Location, &'a LogRecord)> {
+        let mut tail = self.file.frames.tail.write();
+        tail.reserve_bytes(records.iter().map(estimate_frame_size).sum());
         let mut frames = Vec::with_capacity(records.len());
         let base_height = self.file.get_base_height();
         // Blocks go first, so that the other frames can omit their certificate.
@@ -81,29 +89,32 @@ impl FileWriter {
             _ => !is_block(record),
         };
         for record in records.iter().filter(is_block).chain(records.iter().filter(is_other)) {
-            let start = bytes.len();
-            bytes.extend([0; FRAME_HEADER_BYTES]);
-            let kind = self.codec.encode_record(record, &mut bytes);
-            let (header_bytes, body) = bytes[start..].split_at_mut(FRAME_HEADER_BYTES);
+            let offset = tail.get_end_offset();
+            tail.write_all(&[0; FRAME_HEADER_BYTES]).expect("a tail accepts every write");
+            let kind = self.codec.encode_record(record, &mut tail);
+            let (header_bytes, body) = tail.get_new_bytes_mut(offset).split_at_mut(FRAME_HEADER_BYTES);
             let header =
-                FrameHeader::new(kind, start == 0 && self.appender.count_volatile_bytes() == 0, body);
-            let location = Location {
-                offset: self.appender.get_end_offset() + start as u64,
-                body_size: header.body_size,
-            };
+                FrameHeader::new(kind, frames.is_empty() && self.appender.count_volatile_bytes() == 0, body);
+            let location = Location { offset, body_size: header.body_size };
             header_bytes.copy_from_slice(&header.encode_header(self.file.frames.salt, location.offset));
             frames.push((location, record));
         }
-        (bytes, frames)
+        frames
+    }
+
+    fn check_failure(&self) -> Result<(), StorageError> {
+        if self.has_failed {
+            Err(StorageError::Failed { path: self.file.frames.path.clone() })
+        } else {
+            Ok(())
+        }
     }
 
     pub fn run_operation(
         &mut self,
         operation: impl FnOnce(&mut Appender, &FrameFile) -> io::Result<()>,
     ) -> Result<(), StorageError> {
-        if self.has_failed {
-            return Err(StorageError::Failed { path: self.file.frames.path.clone() });
-        }
+        self.check_failure()?;
         let result = operation(&mut self.appender, &self.file.frames);
         self.has_failed = result.is_err();
         result.name_operation("write", &self.file.frames.path)
