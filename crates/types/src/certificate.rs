@@ -1,21 +1,47 @@
 //! Aggregated votes and timeouts.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Deref;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{
     AggregateClaim, BlsSignature, Committee, Digest, Domain, Epoch, Height, Rank, ValidatorIndex, View,
 };
 
 /// A bitmap of validators: validator `i` is bit `i % 8` of byte `i / 8`, least significant bit first.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct SignerSet(#[serde(with = "hex")] pub Vec<u8>);
+///
+/// A vote copies its block's certificate six times, so the bitmap of up to 128 validators needs no allocation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignerSet(
+    #[serde(serialize_with = "hex::serialize", deserialize_with = "decode_hex_bitmap")] pub Bitmap,
+);
+
+type Bitmap = SmallVec<[u8; 16]>;
+
+fn decode_hex_bitmap<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Bitmap, D::Error> {
+    hex::deserialize(deserializer).map(Bitmap::from_vec)
+}
+
+impl BorshSerialize for SignerSet {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&self.0[..], writer)
+    }
+}
+
+impl BorshDeserialize for SignerSet {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let byte_count = u32::deserialize_reader(reader)?;
+        (0..byte_count).map(|_| u8::deserialize_reader(reader)).collect::<Result<_, _>>().map(Self)
+    }
+}
 
 impl SignerSet {
     /// Every element of `signers` must be below `validator_count`.
     pub fn new(validator_count: usize, signers: impl IntoIterator<Item = ValidatorIndex>) -> Self {
-        let mut bitmap = vec![0; validator_count.div_ceil(8)];
+        let mut bitmap = Bitmap::from_elem(0, validator_count.div_ceil(8));
         signers.into_iter().for_each(|signer| bitmap[signer.to_usize() / 8] |= 1 << (signer.0 % 8));
         Self(bitmap)
     }
@@ -60,7 +86,8 @@ impl AggregateSignature {
     ) -> Result<(), CertificateError> {
         let (byte_count, validator_count) = (self.signers.0.len(), committee.get_validator_count());
         if byte_count != validator_count.div_ceil(8)
-            || self.signers.iter().any(|signer| signer.to_usize() >= validator_count)
+            || (validator_count..8 * byte_count)
+                .any(|index| self.signers.contains(ValidatorIndex(index as u16)))
         {
             return Err(CertificateError::Bitmap { byte_count, validator_count });
         }

@@ -83,7 +83,7 @@ fn empty_short_and_overlong_bitmaps_are_refused() {
         let committee = Committee::new(create_genesis(version, 0)).unwrap();
         for bitmap in [vec![], vec![0xff], vec![0x3f, 0x02, 0], vec![0x3f, 0x06], vec![0xff; 10_000]] {
             let mut certificate = create_valid_certificate(&committee);
-            certificate.aggregate.signers = SignerSet(bitmap);
+            certificate.aggregate.signers = SignerSet(bitmap.into());
             assert!(matches!(certificate.verify_quorum(&committee), Err(CertificateError::Bitmap { .. })));
         }
     }

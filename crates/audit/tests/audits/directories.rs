@@ -173,7 +173,7 @@ fn the_signer_count_of_a_forged_certificate_is_not_its_claim() {
     let mut chain = TestChain::new();
     (0..2).for_each(|_| chain.certify_block(chain.propose_block(), Vec::new(), 4));
     chain.append_empty_blocks(1);
-    chain.append_block(|block| block.parent_certificate.aggregate.signers = SignerSet(vec![0x0f]));
+    chain.append_block(|block| block.parent_certificate.aggregate.signers = SignerSet(vec![0x0f].into()));
     chain.append_empty_blocks(4);
     let export = chain.build_export();
     let counts: Vec<_> = export.split(r#""signer_count":"#).skip(1).map(|text| &text[..1]).collect();
