@@ -157,3 +157,47 @@ impl io::Write for Tail {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write as _;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// An append is its size, and whether a write to the file follows it.
+        #[test]
+        fn serves_every_unwritten_append_and_the_recent_ones(
+            start_offset in 0..10_000_usize,
+            appends in prop::collection::vec((prop_oneof![9 => 1..12_000_usize, 1 => 1..200_000_usize], any::<bool>()), 1..40),
+        ) {
+            let mut file = vec![255; start_offset];
+            let mut tail = Tail::new(start_offset as u64, &file[find_page_start(start_offset as u64) as usize..]);
+            let (mut ranges, mut written_offset, mut has_large_extent) = (Vec::new(), start_offset, false);
+            for (byte, (size, is_written)) in (1..).zip(appends) {
+                ranges.push(file.len()..file.len() + size);
+                file.resize(file.len() + size, byte);
+                tail.reserve_bytes(size);
+                tail.write_all(&vec![byte; size]).unwrap();
+                has_large_extent |= tail.current.pages.capacity() > MAX_EXTENT_PAGE_COUNT;
+                if is_written {
+                    let offset = find_page_start(std::mem::replace(&mut written_offset, file.len()) as u64);
+                    let mut expected = file[offset as usize..].to_vec();
+                    expected.resize(expected.len().next_multiple_of(PAGE_BYTES), 0);
+                    prop_assert!(tail.get_padded_bytes(offset) == expected);
+                    tail.drop_old_pages();
+                    prop_assert!(tail.previous.pages.capacity() <= MAX_EXTENT_PAGE_COUNT);
+                }
+                for range in &ranges {
+                    let is_recent = file.len() - range.start <= (EXTENT_PAGE_COUNT - 2) * PAGE_BYTES;
+                    match tail.get_bytes(range.start as u64, range.len()) {
+                        Some(bytes) => prop_assert!(bytes == &file[range.clone()]),
+                        None => prop_assert!(range.end <= written_offset && (has_large_extent || !is_recent)),
+                    }
+                }
+            }
+        }
+    }
+}
