@@ -19,6 +19,7 @@ pub(crate) struct ProducerDeadline {
     congestion: Congestion,
     /// Of the current turn.
     allowance: Duration,
+    has_certificate: bool,
     /// The rank of the latest proposal that has arrived.
     latest_rank: Rank,
     /// The arrival times of the last two proposals, the latest first; `None` after a gap or for one without batches.
@@ -84,6 +85,7 @@ impl ProducerDeadline {
         let (view, chain) = (context.replica.get_view(), context.replica.get_chain());
         if self.turn.take_if(|(turn_view, _)| *turn_view != view).is_some() {
             self.batches.clear();
+            self.has_certificate = false;
         }
         if context.is_leader() && self.turn.is_none() {
             self.allowance = self
@@ -91,10 +93,11 @@ impl ProducerDeadline {
                 .compute_allowance(get_min_base_timeout(context), self.get_base_timeout(context));
             self.turn = Some((view, CommitDeadline::new(context.now + self.allowance)));
         }
-        if let Some((_, deadline)) = self.turn.as_mut().filter(|(_, deadline)| !deadline.has_certificate())
+        if let Some((_, deadline)) = self.turn.as_mut().filter(|_| !self.has_certificate)
             && context.replica.build_sync_info().highest_certificate.vote.rank.view == view
         {
             deadline.record_certificate(context.now);
+            self.has_certificate = true;
         }
         let is_committed = |header: &BatchHeader| header.number < chain.get_cursor(header.producer).next;
         let base_timeout = self.get_base_timeout(context);
@@ -102,7 +105,12 @@ impl ProducerDeadline {
         if let Some(oldest) = oldest.map(|&(_, batch)| self.add_allowance(batch))
             && let Some((_, deadline)) = &mut self.turn
         {
-            deadline.record_commit(context.now, oldest, base_timeout, base_timeout);
+            let highest = context.replica.build_sync_info().highest_certificate.vote;
+            if highest.rank.view == view && highest.get_committed_height().is_some() {
+                deadline.record_commit(context.now, oldest, base_timeout, base_timeout);
+            } else {
+                deadline.record_predecessor_commit(context.now);
+            }
         }
         self.batches.retain(|(header, _)| !is_committed(header));
     }

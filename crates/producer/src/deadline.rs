@@ -81,6 +81,12 @@ impl CommitDeadline {
         self.first_certificate_time = Some(now.max(self.turn_start_time));
     }
 
+    /// An earlier leader has reported a commit during this turn. It earns no slack, but the leader may have to propose
+    /// again on that block, so it has the time of a further certificate.
+    pub fn record_predecessor_commit(&mut self, now: Duration) {
+        self.record_certificate(now);
+    }
+
     /// When `batch` starts to use up the leader's slack.
     pub fn compute_due_time(&self, batch: PendingBatch, base_timeout: Duration) -> Duration {
         let transfer_factor = batch.backlog_bytes.saturating_sub(FREE_BYTES) as f64 / BYTES_PER_TIMEOUT;

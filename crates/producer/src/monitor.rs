@@ -205,7 +205,7 @@ impl LeaderMonitor {
 
     /// Whether a block of the current turn has a verified certificate.
     pub fn has_certificate(&self) -> bool {
-        self.turn.as_ref().is_some_and(|turn| turn.deadline.has_certificate())
+        self.turn.as_ref().is_some_and(|turn| turn.certificate_count > 0)
     }
 
     pub fn get_next_deadline(&self) -> Option<Duration> {
@@ -269,8 +269,8 @@ impl LeaderMonitor {
         });
     }
 
-    /// `oldest` is the oldest of this producer's batches in the commit.
-    pub fn record_commit(&mut self, now: Duration, oldest: PendingBatch) {
+    /// `oldest` is the oldest of this producer's batches in the commit, whose proof is from `proof_view`.
+    pub fn record_commit(&mut self, now: Duration, oldest: PendingBatch, proof_view: View) {
         self.is_starting = false;
         self.missed_view_count = Some(0);
         self.base_timeout.limit_delays(now.saturating_sub(oldest.start_time));
@@ -283,15 +283,15 @@ impl LeaderMonitor {
         self.foreign_backlog_bytes = 0;
         self.max_reception_time = Duration::ZERO;
         self.reach_history = ReachHistory::default();
-        let Some(Turn { deadline, reception_start_time, .. }) = &mut self.turn else { return };
+        let Some(Turn { view, deadline, reception_start_time, .. }) = &mut self.turn else { return };
         *reception_start_time = None;
         let early_time = deadline.compute_due_time(oldest, base_timeout.mul_f64(EARLY_COMMIT_FACTOR));
-        deadline.record_commit(
-            now,
-            oldest,
-            base_timeout,
-            self.base_timeout.compute_local_value(self.round_trip),
-        );
+        if proof_view < *view {
+            deadline.record_predecessor_commit(now);
+        } else {
+            let local_timeout = self.base_timeout.compute_local_value(self.round_trip);
+            deadline.record_commit(now, oldest, base_timeout, local_timeout);
+        }
         // The next honest leader needs as long to start as this one did.
         let was_start_early = deadline.get_start_timeout() <= base_timeout.mul_f64(EARLY_START_FACTOR);
         let is_early = now <= early_time && was_start_early;

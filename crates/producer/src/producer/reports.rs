@@ -92,7 +92,7 @@ impl<Reply> Producer<Reply> {
         let has_own_commit = self.stream.list_in_flight().count() < previous_count
             && self.stream.get_phase() != ProducerPhase::Fencing;
         if let Some(oldest) = oldest.filter(|_| has_own_commit) {
-            self.monitor.record_commit(now.elapsed, oldest);
+            self.monitor.record_commit(now.elapsed, oldest, segment.proof.certificate.vote.rank.view);
             self.delivery.window.record_commit(previous_bytes - self.stream.sum_in_flight_bytes());
             self.batcher.record_progress();
             self.delivery.restart_timer(now.elapsed);

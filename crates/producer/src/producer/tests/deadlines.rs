@@ -113,6 +113,16 @@ fn leader_has_three_base_timeouts_and_its_slack_and_a_new_leader_less() {
 }
 
 #[test]
+fn late_commit_of_a_deposed_leader_gives_its_successor_one_base_timeout_and_no_slack() {
+    let mut fixture = Fixture::start_active();
+    let [header, _] = [(); 2].map(|()| fixture.send_requests(&[1]));
+    fixture.wait_for_next_view(3, PROMPT_REPLY);
+    fixture.now.elapsed += INTERVAL / 2;
+    fixture.commit_batches(vec![header]);
+    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), INTERVAL);
+}
+
+#[test]
 fn first_certificate_of_a_turn_gives_it_a_further_base_timeout_only_if_it_is_valid() {
     let durations = [true, false].map(|is_valid| {
         let mut fixture = Fixture::start_active();
@@ -269,11 +279,11 @@ fn deadline_grows_without_a_bound_after_failed_turns_with_a_certificate() {
     });
 }
 
-/// Each commit is late, and has the certificate of an earlier view. The next batch gets three base timeouts, plus slack.
+/// Each commit is late, and has the certificate of an earlier view. The next batch gets two base timeouts.
 #[test]
 fn deadline_grows_without_a_bound_after_failed_turns_with_a_commit_and_no_certificate() {
     let mut header = None;
-    check_deadline_step(30.0..40.0, |fixture| {
+    check_deadline_step(20.0..30.0, |fixture| {
         let late_header = header.take().unwrap_or_else(|| fixture.send_requests(&[1]));
         fixture.now.elapsed += Duration::from_secs(2);
         fixture.commit_batches(vec![late_header]);
@@ -489,7 +499,9 @@ fn round_trips_in_the_commit_latency_give_the_next_leader_no_allowance() {
         fixture.producer.set_round_trip(round_trip);
         let batch = crate::PendingBatch { start_time: Duration::ZERO, backlog_bytes: 0 };
         fixture.now.elapsed = 5 * INTERVAL;
-        (0..100).for_each(|_| fixture.producer.monitor.record_commit(fixture.now.elapsed, batch));
+        (0..100).for_each(|_| {
+            fixture.producer.monitor.record_commit(fixture.now.elapsed, batch, View::default())
+        });
         fixture.measure_deadline(PROMPT_REPLY);
         // The second turn waits for slow start.
         fixture.wait_for_next_view(3, PROMPT_REPLY);
