@@ -25,6 +25,11 @@ pub(crate) trait Attack: Send {
         context.send_envelope(envelope);
     }
 
+    /// Takes what this validator forwards as a relay: an entry for a member, or a list of replies for an origin.
+    fn intercept_forwarding(&mut self, context: &mut AttackContext<'_>, envelope: Envelope) {
+        context.send_envelope(envelope);
+    }
+
     /// Runs after every input, to act on the new state and on timers.
     fn advance_state(&mut self, _context: &mut AttackContext<'_>) {}
 }

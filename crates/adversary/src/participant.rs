@@ -8,7 +8,9 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use wildgate_consensus::{Envelope, Input, Now, Output, Replica, ReplicaConfig, Restored};
-use wildgate_types::{Behavior, BlsSignature, Digest, Height, History, Hostility, Shard, ShareSigner};
+use wildgate_types::{
+    Behavior, BlsSignature, Digest, Height, History, Hostility, Message, RelayMessage, Shard, ShareSigner,
+};
 
 use crate::attack::{Attack, AttackContext, AttackEffects};
 use crate::behaviors::{create_attack, withhold_shards};
@@ -132,6 +134,28 @@ impl Participant {
             return withhold_shards(&mut self.effects.generator, blocks);
         }
         Some(blocks)
+    }
+
+    /// Passes the output of the relay layer through the behaviors. They have seen this validator's own messages before.
+    pub fn edit_relayed_envelopes(&mut self, mut envelopes: Vec<Envelope>) -> Vec<Envelope> {
+        if envelopes.is_empty() || self.stages.is_empty() {
+            return envelopes;
+        }
+        let mut stages = std::mem::take(&mut self.stages);
+        for (&behavior, Stage { attack, .. }) in stages.iter_mut().rev() {
+            let context = &mut self.create_context(behavior);
+            for envelope in envelopes {
+                match envelope.message {
+                    Message::Relay(RelayMessage::Entry { .. } | RelayMessage::ReplyList { .. }) => {
+                        attack.intercept_forwarding(context, envelope)
+                    }
+                    _ => context.send_envelope(envelope),
+                }
+            }
+            envelopes = std::mem::take(&mut self.effects.envelopes);
+        }
+        self.stages = stages;
+        envelopes
     }
 
     pub fn get_next_deadline(&self) -> Duration {

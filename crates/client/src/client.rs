@@ -12,6 +12,7 @@ use wildgate_consensus::LightClient;
 use wildgate_node::{AddressBook, NodeFaults, get_unix_time_ms};
 use wildgate_payload::{Request, SealedPayload};
 use wildgate_producer::{BatchRounds, HeaderSigner, Producer, ProducerConfig, WriteQueue};
+use wildgate_relay::{RelayConfig, RelayLayer, create_secret_source};
 use wildgate_transport::Transport;
 use wildgate_types::{
     BeaconMode, ByteArray, Height, HistoryReply, NodeKeys, Peer, ProducerId, Round, Tuning,
@@ -114,7 +115,16 @@ impl Client {
         let (shard_server, seal_observer) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()));
         let history_handler = Arc::new(OnceLock::new());
         let beacon_mode = committee.get_parameters().beacon_mode;
+        let relay_layer = tuning.has_relays.then(|| {
+            let (block_interval, seed) = (tuning.block_interval, rand::random());
+            let (committee, secrets) = (committee.clone(), create_secret_source(committee.clone(), keys));
+            let mut layer =
+                RelayLayer::new(RelayConfig { committee, identity, block_interval, secrets, seed });
+            layer.load_secrets();
+            layer
+        });
         let driver = ClientDriver {
+            relay_layer,
             committee,
             clock,
             producer,

@@ -14,6 +14,7 @@ use wildgate_node::timing_log::{self, Subject};
 use wildgate_node::{get_confirmed_time_ms, get_unix_time_ms};
 use wildgate_payload::{Request, SealError, SealedPayload, seal_compact_batch};
 use wildgate_producer::{BatchRounds, Producer, ProducerOutput, QueueAccess, SealedWrites, WriteQueue};
+use wildgate_relay::{RelayLayer, Topic};
 use wildgate_transport::{EventReceiver, RoundTripSampler, Transport, TransportEvent};
 use wildgate_types::{Committee, HistoryReply, Message, Peer, Round};
 
@@ -62,6 +63,7 @@ pub(crate) struct ClientDriver {
     pub committee: Arc<Committee>,
     pub clock: Clock,
     pub producer: Producer<Reply>,
+    pub relay_layer: Option<RelayLayer>,
     pub transport: Transport,
     pub fetcher: ShardFetcher,
     pub shard_server: Arc<OnceLock<ShardServer>>,
@@ -93,6 +95,7 @@ impl ClientDriver {
             let now = self.sample_clocks();
             if let Some(round_trip) = round_trip_sampler.poll_sample(now.elapsed, &self.transport) {
                 self.producer.set_round_trip(round_trip);
+                self.relay_layer.iter_mut().for_each(|layer| layer.set_round_trip(round_trip));
             }
             self.producer.sample_upload(now, |leader| self.transport.count_unsent_bytes(leader));
             self.producer.handle_timer(now);
@@ -107,7 +110,11 @@ impl ClientDriver {
                 // A validator keeps one connection per writer, so each redial would displace the successor's.
                 return self.transport.shut_down();
             }
-            timer.as_mut().reset((self.clock.start + self.producer.get_next_deadline()).into());
+            let relay_deadline =
+                self.relay_layer.as_ref().map_or(Duration::MAX, RelayLayer::get_next_deadline);
+            timer
+                .as_mut()
+                .reset((self.clock.start + self.producer.get_next_deadline().min(relay_deadline)).into());
             tokio::select! {
                 Some(event) = events.recv() => self.handle_event(event),
                 Some(result) = self.sealing.next() => match result {
@@ -158,7 +165,11 @@ impl ClientDriver {
                     handle_response(sender, request_id, reply);
                 }
             }
-            TransportEvent::Message(sender, message) => self.producer.handle_message(now, sender, message),
+            TransportEvent::Message(sender, message) => match &mut self.relay_layer {
+                Some(layer) => (layer.handle_message(now.elapsed, sender, message).into_iter())
+                    .for_each(|(sender, message)| self.producer.handle_message(now, sender, message)),
+                None => self.producer.handle_message(now, sender, message),
+            },
             TransportEvent::Connected(Peer::Validator(index)) => self.producer.handle_connected(now, index),
             TransportEvent::Disconnected(Peer::Validator(index)) => self.producer.handle_disconnected(index),
             TransportEvent::Connected(Peer::Operator(index)) => {
@@ -178,6 +189,15 @@ impl ClientDriver {
                 self.transport.send(peer, &response);
             }
         }
+    }
+
+    /// Replaces the broadcasts among `envelopes` with bundles for relays, and adds the retries that are due.
+    fn route_envelopes(&mut self, envelopes: Vec<Envelope>) -> Vec<Envelope> {
+        let Some(layer) = &mut self.relay_layer else { return envelopes };
+        let now = self.clock.start.elapsed();
+        layer.handle_timer(now, |topic| matches!(topic, Topic::Probe(id) if self.producer.is_probe_open(id)));
+        layer.route_envelopes(now, envelopes);
+        layer.take_envelopes()
     }
 
     fn apply_output(&mut self, output: ProducerOutput<Reply>) {
@@ -216,7 +236,7 @@ impl ClientDriver {
         send_receipts(receipts);
         let subjects =
             timing_log::start_sending(messages.iter().map(|item| (&item.message, item.recipients.len())));
-        for Envelope { recipients, message } in messages {
+        for Envelope { recipients, message } in self.route_envelopes(messages) {
             self.transport.multicast(recipients, &message);
         }
         timing_log::write_lines(subjects);

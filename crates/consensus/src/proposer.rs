@@ -73,6 +73,10 @@ impl Proposer {
         self.open.as_ref().map(OpenProposal::get_parent_certificate)
     }
 
+    pub fn get_open_rank(&self) -> Option<Rank> {
+        self.open.as_ref().map(|open| open.get_vote_data().rank)
+    }
+
     /// Returns whether a quorum of votes has arrived.
     pub fn insert_vote(
         &mut self,

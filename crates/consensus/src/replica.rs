@@ -220,6 +220,11 @@ impl Replica {
         self.context.leader
     }
 
+    /// The rank of the proposal for which this validator collects votes.
+    pub fn get_open_rank(&self) -> Option<wildgate_types::Rank> {
+        self.proposer.as_ref()?.get_open_rank()
+    }
+
     /// The leaders of the current epoch.
     pub fn get_schedule(&self) -> &Schedule {
         &self.context.schedule

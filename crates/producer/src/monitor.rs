@@ -199,6 +199,10 @@ impl LeaderMonitor {
         })
     }
 
+    pub fn is_probe_open(&self, probe_id: u64) -> bool {
+        self.prober.is_open(Duration::from_nanos(probe_id))
+    }
+
     pub fn get_turn(&self) -> Option<(View, ValidatorIndex)> {
         self.turn.as_ref().map(|turn| (turn.view, turn.leader))
     }

@@ -77,6 +77,11 @@ impl Prober {
         Some(send_time) < self.answered_time
     }
 
+    /// Whether no quorum has answered the probe of `send_time`, or a later one.
+    pub fn is_open(&self, send_time: Duration) -> bool {
+        self.open_times.contains(&send_time)
+    }
+
     pub fn is_waiting(&self) -> bool {
         !self.open_times.is_empty()
     }

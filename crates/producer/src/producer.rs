@@ -421,6 +421,11 @@ impl<Reply> Producer<Reply> {
         self.has_uncommitted_batch().then(|| self.delivery.compute_resend_time(backlog_bytes, block_interval))
     }
 
+    /// Whether the probe with `probe_id` still lacks a quorum of replies.
+    pub fn is_probe_open(&self, probe_id: u64) -> bool {
+        self.monitor.is_probe_open(probe_id)
+    }
+
     /// When `handle_timer` or `poll_output` has work to do.
     pub fn get_next_deadline(&self) -> Duration {
         let optional_times = [

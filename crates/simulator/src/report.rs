@@ -172,6 +172,7 @@ impl fmt::Display for Description<'_> {
                     .iter()
                     .try_for_each(|timeout| write!(formatter, " timeout {}", timeout.view))
             }
+            Message::Relay(message) => write!(formatter, " {}", <&str>::from(message)),
             Message::Batch(batch) => write!(formatter, " {}", batch.signed_header.header.number),
             Message::Probe(probe) => write!(formatter, " {} {} us", probe.view, probe.base_timeout_us),
             _ => Ok(()),

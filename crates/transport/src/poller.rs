@@ -28,7 +28,7 @@ use crate::link::{Connection, Direction, Link, LinkNeed};
 use crate::link_faults::ensure_release_timer;
 use crate::outbox::Writer;
 use crate::oversized_frames::OversizedFrames;
-use crate::rate_limit::{PeerBudget, RateLimits, is_shard_transfer};
+use crate::rate_limit::{PeerBudget, RateLimits, counts_only_as_work};
 use crate::read_buffer::ReadBuffer;
 
 pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX);
@@ -269,7 +269,7 @@ impl Poller {
                 message = held.map_or_else(|| reader.pop_message(link), |held| Ok(Some(held)))?;
             }
             if let Some(message) = message.take() {
-                if is_reading_ahead && !is_shard_transfer(&message) {
+                if is_reading_ahead && !counts_only_as_work(&message) {
                     self.limits.charge_work(budget, peer, self.now, 1, 0);
                     self.limits.charge_read_ahead(budget, self.now);
                     reader.backlog.push_message(message, self.limits.compute_max_lossless_count());

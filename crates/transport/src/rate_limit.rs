@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use wildgate_types::{Committee, Message, Peer, TokenBucket};
+use wildgate_types::{Committee, Message, Peer, RelayMessage, TokenBucket};
 
 /// The nominal CPU time of a read, of a decryption and of a frame, besides their bytes.
 const OPERATION_COST: Duration = Duration::from_micros(3);
@@ -136,15 +136,19 @@ impl RateLimits {
 
     pub fn charge_message(&self, budget: &mut PeerBudget, peer: Peer, now: Duration, message: &Message) {
         self.charge_work(budget, peer, now, 1, 0);
-        if matches!(peer, Peer::Validator(_)) && !is_shard_transfer(message) {
+        if matches!(peer, Peer::Validator(_)) && !counts_only_as_work(message) {
             budget.messages.charge_cost(now + self.block_credit, self.message_interval);
         }
     }
 }
 
-/// Shard transfers count only as work: consensus does not see them, and their rate does not follow the blocks.
-pub(crate) fn is_shard_transfer(message: &Message) -> bool {
-    matches!(message, Message::ShardRequest { .. } | Message::ShardResponse { .. })
+/// Consensus does not see shard transfers, and their rate does not follow the blocks. What a relay forwards or collects
+/// is another node's traffic, which the relay layer limits.
+pub(crate) fn counts_only_as_work(message: &Message) -> bool {
+    match message {
+        Message::Relay(message) => !matches!(message, RelayMessage::Bundle { .. }),
+        _ => matches!(message, Message::ShardRequest { .. } | Message::ShardResponse { .. }),
+    }
 }
 
 /// The key exchanges with one peer, in one direction.

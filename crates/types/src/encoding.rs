@@ -105,6 +105,7 @@ pub enum Domain {
     Schedule,
     Draw,
     WriterMacKey,
+    RelayKey,
 }
 
 /// SHA-256 of the concatenation of `parts`.

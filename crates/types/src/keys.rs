@@ -67,6 +67,12 @@ impl NodeKeys {
         ByteArray(MontgomeryPoint::mul_base_clamped(self.transport.0).0)
     }
 
+    /// The X25519 secret of this node's transport key and `peer`'s. `None` for an unknown peer, or if it is not private.
+    pub fn derive_shared_secret(&self, genesis: &Genesis, peer: Peer) -> Option<SecretKey> {
+        let public_key = MontgomeryPoint(genesis.get_transport_key(peer)?.0);
+        Some(ByteArray(public_key.mul_clamped(self.transport.0).0)).filter(|secret| secret.0 != [0; 32])
+    }
+
     /// The genesis entry of the validator that has these keys, which must be derived ones.
     pub fn build_validator(&self, version: FormatVersion) -> GenesisValidator {
         let signer = VoteSigner::new(version, &self.bls).expect("a derived scalar is not zero");

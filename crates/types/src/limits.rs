@@ -38,6 +38,11 @@ pub const MAX_IN_FLIGHT_BATCH_COUNT: usize = 32;
 /// A producer sends no further batch while the weighted sizes of its uncommitted ones total this much.
 pub const MAX_IN_FLIGHT_PAYLOAD_BYTES: usize = 16 * MIB;
 
+/// The members in one bundle or list of a relay.
+pub const MAX_RELAY_GROUP_SIZE: usize = 66;
+/// The cost of a larger message is mostly its bytes, which relays would not save its origin.
+pub const MAX_RELAYED_MESSAGE_BYTES: usize = 32 << 10;
+
 /// The heights that one shard request is answered for.
 pub const MAX_SHARD_REQUEST_HEIGHT_COUNT: usize = 256;
 

@@ -138,6 +138,9 @@ pub enum Message {
         request_id: u64,
         reply: HistoryReply,
     },
+
+    /// For the relay layer, which passes the messages in it to the state machine.
+    Relay(crate::RelayMessage),
 }
 
 fn decode_signed_rounds(reader: &mut impl io::Read) -> io::Result<Vec<RoundRange>> {

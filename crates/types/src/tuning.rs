@@ -13,6 +13,11 @@ pub struct Tuning {
     /// A segment of the log ends once all nodes together store about this much for it. A node joins from a checkpoint
     /// only if `f + 1` validators have the same value.
     pub segment_bytes: u64,
+    /// Whether broadcasts go through relays. That divides a leader's and a gateway's messages by about `√n / 2`, but
+    /// adds two hops and more messages in total, so it is off unless one core limits the leader: with hundreds of
+    /// validators on many machines. All nodes need the same value. See `journal/relays.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_relays: bool,
 }
 
 impl Tuning {
@@ -30,6 +35,7 @@ impl Tuning {
                 .max(MIN_BLOCK_INTERVAL)
                 .max(Self::compute_leader_time(validator_count)),
             segment_bytes: SEGMENT_BYTES_PER_100_VALIDATORS * validator_count.div_ceil(100) as u64,
+            has_relays: false,
         }
     }
 

@@ -3,7 +3,6 @@
 //! It spares the validator the check of the writer's signature. It covers that signature, and writers are trusted,
 //! so the signature that the validator stores is valid. A MAC is never stored, and proves nothing to anyone else.
 
-use curve25519_dalek::MontgomeryPoint;
 use hmac::{Hmac, Mac};
 use sha2::Sha256;
 
@@ -28,9 +27,7 @@ impl WriterMacKey {
     /// X25519 secret of the two transport keys. The list is empty for an operator, or if a secret is not private.
     pub fn derive_keys(committee: &Committee, identity: Peer, keys: &NodeKeys) -> Vec<Self> {
         let derive_key = |producer: ProducerId, validator: ValidatorIndex, other: Peer| {
-            let public_key = MontgomeryPoint(committee.get_genesis().get_transport_key(other)?.0);
-            let secret =
-                Some(public_key.mul_clamped(keys.transport.0).0).filter(|secret| *secret != [0; 32])?;
+            let secret = keys.derive_shared_secret(committee.get_genesis(), other)?;
             Some(Self::new(&committee.hash_message(Domain::WriterMacKey, &(producer, validator, secret))))
         };
         let producers = (0..committee.get_genesis().writers.len() as u16).map(ProducerId);

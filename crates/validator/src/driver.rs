@@ -2,6 +2,8 @@
 //!
 //! A follower's block takes five system calls: one poll, read, write, fsync and send.
 
+mod relaying;
+
 use std::cell::LazyCell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,6 +19,7 @@ use wildgate_node::timing_log;
 use wildgate_node::{
     NodeConfig, NodeFaults, ThreadPriority, get_unix_time_ms, run_at_low_priority, run_at_priority,
 };
+use wildgate_relay::RelayLayer;
 use wildgate_shards::{RequestQueue, ShardRequest};
 use wildgate_storage::{Log, LogReader};
 use wildgate_transport::{Poller, RoundTripSampler, TransportEvent};
@@ -26,6 +29,7 @@ use wildgate_types::{
     SyncResponse, ValidatorIndex, VoteSigner, WriterMacKey,
 };
 
+pub(crate) use self::relaying::create_relay_layer;
 use crate::Validator;
 use crate::entry_checks::EntryChecks;
 use crate::events::EventRecorder;
@@ -41,6 +45,7 @@ const PROMOTED_SUCCESSOR_COUNT: usize = 3;
 pub(crate) struct Driver {
     validator: Arc<Validator>,
     participant: Participant,
+    relay_layer: Option<Box<RelayLayer>>,
     poller: Poller,
     faults: watch::Receiver<NodeFaults>,
     shard_requests: RequestQueue,
@@ -100,6 +105,7 @@ impl Driver {
     pub fn new(
         validator: Arc<Validator>,
         participant: Participant,
+        relay_layer: Option<Box<RelayLayer>>,
         start_time: Instant,
         poller: Poller,
         faults: watch::Receiver<NodeFaults>,
@@ -109,6 +115,7 @@ impl Driver {
             forecast: TurnForecast::default(),
             validator,
             participant,
+            relay_layer,
             poller,
             faults,
             shard_requests: RequestQueue::default(),
@@ -136,6 +143,9 @@ impl Driver {
         early_events.into_iter().try_for_each(|event| self.handle_transport_event(event))?;
         self.update_forecast();
         loop {
+            if self.forecast.get_turn_distance() <= PROMOTED_SUCCESSOR_COUNT {
+                self.relay_layer.iter_mut().for_each(|layer| layer.load_secrets());
+            }
             self.run_role(true)?;
             let (validator, (client, server)) = (self.validator.clone(), create_fsync_channel());
             let run_follower = || {
@@ -160,7 +170,7 @@ impl Driver {
                 self.serve_shard_request();
             }
             let deadline = if self.shard_requests.is_empty() {
-                self.participant.get_next_deadline().min(self.reports.due_time)
+                self.participant.get_next_deadline().min(self.reports.due_time).min(self.get_relay_deadline())
             } else {
                 Duration::ZERO
             };
@@ -193,6 +203,7 @@ impl Driver {
         if now >= self.participant.get_next_deadline() {
             self.handle_input(Input::Timer)?;
         }
+        self.handle_relay_timer(now);
         // No vote waits for the rest.
         self.finish_group_commit()?;
         self.update_forecast();
@@ -203,6 +214,7 @@ impl Driver {
             self.handle_input(input)?;
         }
         if let Some(round_trip) = self.round_trip_sampler.poll_sample(now, &self.validator.transport) {
+            self.relay_layer.iter_mut().for_each(|layer| layer.set_round_trip(round_trip));
             self.handle_input(Input::RoundTripMeasured(round_trip))?;
         }
         if self.catch_up_height > Some(self.participant.get_chain().get_height()) {
@@ -302,6 +314,9 @@ impl Driver {
             TransportEvent::Message(peer @ Peer::Producer(_), Message::Batch(mut batch)) => {
                 wildgate_payload::expand_batch(&self.validator.committee, &mut batch);
                 Input::Message(peer, Message::Batch(batch))
+            }
+            TransportEvent::Message(peer, message) if self.relay_layer.is_some() => {
+                return self.receive_through_relays(peer, message);
             }
             TransportEvent::Message(peer, message) => Input::Message(peer, message),
             TransportEvent::Connected(peer) => Input::Connected(peer),
@@ -418,16 +433,22 @@ impl Driver {
         }
     }
 
-    fn send_envelopes(&self, envelopes: Vec<Envelope>) {
+    fn send_envelopes(&mut self, mut envelopes: Vec<Envelope>) {
         let is_bulk = envelopes.iter().any(|envelope| has_bulk_segment(&envelope.message));
         let subjects =
             timing_log::start_sending(envelopes.iter().map(|item| (&item.message, item.recipients.len())));
-        for Envelope { recipients, mut message } in envelopes {
-            if let Message::ProbeReply { status, .. } = &mut message {
+        for envelope in &mut envelopes {
+            if let Message::ProbeReply { status, .. } = &mut envelope.message {
                 status.is_receiving =
                     self.validator.transport.is_receiving(self.participant.get_leader().into());
             }
-            self.validator.transport.multicast(recipients, &message);
+        }
+        if self.relay_layer.is_some() {
+            self.send_through_relays(envelopes);
+        } else {
+            for Envelope { recipients, message } in envelopes {
+                self.validator.transport.multicast(recipients, &message);
+            }
         }
         timing_log::write_lines(subjects);
         // A long sync asks every validator in turn, and each would keep a segment's pages until its next trim.

@@ -140,6 +140,7 @@ async fn serve_as_validator(context: NodeContext) -> anyhow::Result<()> {
     let maintenance = Maintenance::new(&config, committee.clone(), faults.clone());
     let start_time = std::time::Instant::now();
     let participant = driver::create_participant(&config, &committee, index, &log, chain, start_time)?;
+    let relay_layer = driver::create_relay_layer(&config, &committee, index);
     let validator = Arc::new(Validator {
         index,
         reader: log.get_reader(),
@@ -168,8 +169,14 @@ async fn serve_as_validator(context: NodeContext) -> anyhow::Result<()> {
         forger: Mutex::default(),
         committee,
     });
-    let driver =
-        Driver::new(validator.clone(), participant, start_time, poller.into_poller(), faults.clone());
+    let driver = Driver::new(
+        validator.clone(),
+        participant,
+        relay_layer,
+        start_time,
+        poller.into_poller(),
+        faults.clone(),
+    );
     _ = driver_sender.send((Box::new(driver), early_events));
     lower_thread_priority(ThreadPriority::Service);
     start_blocking_thread(&tokio::runtime::Handle::current());

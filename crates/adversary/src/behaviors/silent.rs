@@ -10,4 +10,8 @@ impl Attack for Silent {
     fn intercept_envelope(&mut self, context: &mut AttackContext<'_>, _envelope: Envelope) {
         context.record_action();
     }
+
+    fn intercept_forwarding(&mut self, context: &mut AttackContext<'_>, _envelope: Envelope) {
+        context.record_action();
+    }
 }

@@ -149,6 +149,9 @@ pub struct TuningOverrides {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Option<String>")]
     pub segment_size: Option<ByteSize>,
+    /// Whether leaders and gateways reach the validators through relays [default: false]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub relays: Option<bool>,
     // Scenarios and data directories of release 0.1.0 may have these keys, which have no effect.
     #[serde(skip_serializing)]
     #[schemars(skip)]
@@ -179,6 +182,7 @@ impl TuningOverrides {
         Tuning {
             block_interval: self.block_interval.map_or(tuning.block_interval, TimeSpan::to_duration),
             segment_bytes: self.segment_size.map_or(tuning.segment_bytes, |size| size.as_u64()),
+            has_relays: self.relays.unwrap_or(tuning.has_relays),
         }
     }
 }

@@ -7,6 +7,7 @@ mod fast_path;
 mod faults;
 mod operators;
 mod producers;
+mod relays;
 mod requirements;
 mod threads;
 mod validators;
@@ -22,6 +23,7 @@ use rand::{Rng, SeedableRng};
 use wildgate_adversary::Participant;
 use wildgate_consensus::{Input, Now};
 use wildgate_operator::Operator;
+use wildgate_relay::RelayLayer;
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{
     Block, Committee, FormatVersion, Height, Message, OperatorIndex, Parameters, Peer, ProducerId, Tuning,
@@ -136,6 +138,8 @@ pub struct Cluster {
     filter: Option<MessageFilter>,
     /// By endpoint.
     throttles: Vec<Throttle>,
+    /// By endpoint, for the running processes.
+    relay_layers: BTreeMap<ProcessIndex, RelayLayer>,
     identities: Vec<Peer>,
     /// Each endpoint's earliest timer event in the queue.
     timer_times: Vec<Duration>,
@@ -169,6 +173,7 @@ impl Cluster {
         let mut cluster = Self {
             network: SimulatedNetwork::new(identities.iter().map(draw_latency).collect()),
             filter: None,
+            relay_layers: BTreeMap::new(),
             throttles: identities
                 .iter()
                 .map(|&peer| Throttle::new(&committee, peer, identities.len()))

@@ -107,6 +107,7 @@ impl Cluster {
         let running = RunningProducer { producer, queue, signed_hashes };
         self.producers[index] =
             ProducerProcess { running: Some(running), start_time: now.elapsed, ..Default::default() };
+        self.start_relay_layer(self.get_producer_endpoint(index));
         self.notify_validators(Input::Connected(Peer::Producer(id)));
         for endpoint in 0..self.validators.len() {
             if self.get_participant(endpoint).is_some() {
@@ -241,7 +242,7 @@ impl Cluster {
             self.charge_operation(http_thread, Operation::RecordReceipt, receipt.record_count as usize);
             self.push_effect(http_thread, ThreadEffect::IssueReceipt { producer_index: index });
         }
-        messages.into_iter().for_each(|envelope| self.queue_envelope(endpoint, envelope));
+        self.route_envelopes(endpoint, messages);
         seal_jobs.into_iter().for_each(|job| self.run_seal_job(index, job));
     }
 

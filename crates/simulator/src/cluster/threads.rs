@@ -118,6 +118,7 @@ impl Cluster {
 
     /// Drops what a crashed process has not yet handled or sent.
     pub(super) fn discard_work(&mut self, thread: ThreadIndex) {
+        self.relay_layers.remove(&thread);
         if let Some(inbox) = self.inboxes.get_mut(thread) {
             *inbox = Inbox::default();
         }
@@ -236,6 +237,16 @@ impl Cluster {
     }
 
     fn run_work(&mut self, endpoint: ProcessIndex, work: Work) {
+        if !self.relay_layers.contains_key(&endpoint) {
+            return self.run_state_machine(endpoint, work);
+        }
+        for work in self.receive_through_relays(endpoint, work) {
+            self.run_state_machine(endpoint, work);
+        }
+        self.route_envelopes(endpoint, Vec::new());
+    }
+
+    fn run_state_machine(&mut self, endpoint: ProcessIndex, work: Work) {
         match (self.identities[endpoint], work) {
             (Peer::Producer(producer), work) => self.run_producer(producer.to_usize(), work),
             (Peer::Validator(_), Work::Input(input)) => self.run_validator(endpoint, input),

@@ -108,6 +108,7 @@ impl Cluster {
             self.checkers.check_restart(&participant);
         }
         process.participant = Some(Box::new(participant));
+        self.start_relay_layer(endpoint);
         self.set_timer(endpoint, Duration::ZERO);
         if let Some(round_trip) = self.config.round_trip {
             self.queue_input(endpoint, Input::RoundTripMeasured(round_trip));
@@ -184,7 +185,7 @@ impl Cluster {
             let verdict = self.validators[endpoint].disk.append_record(record);
             self.checkers.record_verdict(Invariant::Durable, verdict);
         }
-        envelopes.into_iter().for_each(|envelope| self.send_envelope(endpoint, envelope));
+        self.send_envelopes(endpoint, envelopes);
         for (requester, first_height) in segment_reads {
             let segment = self.validators[endpoint].disk.read_segment(
                 &self.committee,
@@ -215,7 +216,7 @@ impl Cluster {
             self.validators[endpoint].disk.sync_records();
         }
         if crash_point.is_none_or(|point| point == CrashPoint::AfterSend) {
-            envelopes.into_iter().for_each(|envelope| self.send_envelope(endpoint, envelope));
+            self.send_envelopes(endpoint, envelopes);
         }
         if crash_point.is_some() {
             self.crash_validator(endpoint, DiskFault::PowerLoss);
@@ -251,10 +252,24 @@ impl Cluster {
         }
     }
 
-    fn send_envelope(&mut self, endpoint: ProcessIndex, Envelope { recipients, message }: Envelope) {
+    fn send_envelopes(&mut self, endpoint: ProcessIndex, envelopes: Vec<Envelope>) {
+        let mut relayed = Vec::new();
+        for envelope in envelopes {
+            self.check_envelope(endpoint, &envelope);
+            if self.config.tuning.has_relays {
+                relayed.push(envelope);
+            } else {
+                self.queue_envelope(endpoint, envelope);
+            }
+        }
+        self.route_envelopes(endpoint, relayed);
+    }
+
+    /// Also sends a mutated copy, if the validator is one that does so.
+    fn check_envelope(&mut self, endpoint: ProcessIndex, Envelope { recipients, message }: &Envelope) {
         let process = &self.validators[endpoint];
         if !process.is_byzantine {
-            match &message {
+            match message {
                 Message::Vote(vote) => {
                     self.checkers.check_vote(&self.committee, process.index, &vote.data, &process.disk)
                 }
@@ -269,17 +284,16 @@ impl Cluster {
                 _ => {}
             }
         }
-        if is_view_change_message(&message) {
+        if is_view_change_message(message) {
             self.statistics.view_change_messages += recipients.len() as u64;
         }
         let signer = CheapSigner(process.index);
         if process.mutation_probability > 0.0
             && self.generator.random_bool(process.mutation_probability)
-            && let Some(mutated) = mutate_message(&mut self.generator, &self.committee, &signer, &message)
+            && let Some(mutated) = mutate_message(&mut self.generator, &self.committee, &signer, message)
         {
             self.queue_envelope(endpoint, Envelope { recipients: recipients.clone(), message: mutated });
         }
-        self.queue_envelope(endpoint, Envelope { recipients, message });
     }
 
     pub(super) fn find_stalled_validator(&self, goal: &LivenessGoal) -> Option<Peer> {

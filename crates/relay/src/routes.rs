@@ -1,0 +1,79 @@
+//! An origin's assignment of members to relays.
+//!
+//! A missing reply does not show whether the member or its relay is faulty. So the member moves to another relay, and
+//! no relay is replaced while it delivers any reply. An honest member then stays at the first honest relay that it gets,
+//! whatever the other members of that group do.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use wildgate_types::limits::{MAX_RELAY_GROUP_SIZE, MAX_VALIDATOR_COUNT};
+use wildgate_types::{Committee, Peer, SignerSet, ValidatorIndex};
+
+/// A group may grow to this multiple of its first size.
+const MAX_GROWTH_FACTOR: usize = 2;
+const _: () = assert!((MAX_VALIDATOR_COUNT.isqrt() + 2) * MAX_GROWTH_FACTOR <= MAX_RELAY_GROUP_SIZE);
+
+pub(crate) struct Routes {
+    /// By group.
+    relays: Vec<ValidatorIndex>,
+    /// By member.
+    groups: BTreeMap<ValidatorIndex, usize>,
+    /// The validators that relays are drawn from.
+    candidates: Vec<ValidatorIndex>,
+}
+
+impl Routes {
+    /// The relays are among `signers`, which excludes the validators that are silent or down, unless those are too few.
+    pub fn draw_routes(
+        committee: &Committee,
+        origin: Peer,
+        signers: Option<&SignerSet>,
+        generator: &mut impl Rng,
+    ) -> Self {
+        let group_count = committee.get_validator_count().isqrt();
+        let mut members: Vec<_> =
+            committee.list_validators().filter(|&index| origin != index.into()).collect();
+        let mut candidates = members.clone();
+        candidates.retain(|&index| signers.is_some_and(|signers| signers.contains(index)));
+        if candidates.len() < group_count {
+            candidates.clone_from(&members);
+        }
+        let relays: Vec<_> = candidates.choose_multiple(generator, group_count).copied().collect();
+        members.retain(|member| !relays.contains(member));
+        members.shuffle(generator);
+        // Each relay is in its own group, and so has seen the message that starts its origin's view.
+        let groups = relays.iter().copied().chain(members).zip((0..group_count).cycle()).collect();
+        Self { relays, groups, candidates }
+    }
+
+    pub fn get_relay(&self, member: ValidatorIndex) -> ValidatorIndex {
+        self.groups.get(&member).map_or(member, |&group| self.relays[group])
+    }
+
+    /// Moves `members` to random groups, the empty ones first, and replaces the relay of each group that is empty without
+    /// them. A validator among `members` becomes a relay only if all candidates are.
+    pub fn move_members(&mut self, members: &BTreeSet<ValidatorIndex>, generator: &mut impl Rng) {
+        let group_size = self.groups.len().div_ceil(self.relays.len());
+        let mut sizes = vec![0; self.relays.len()];
+        for (member, &group) in &self.groups {
+            sizes[group] += usize::from(!members.contains(member));
+        }
+        let mut order: Vec<_> = (0..self.relays.len()).collect();
+        order.shuffle(generator);
+        order.sort_by_key(|&group| sizes[group] > 0);
+        let mut candidates = self.candidates.clone();
+        candidates.shuffle(generator);
+        candidates.sort_by_key(|candidate| members.contains(candidate));
+        let (previous_relays, mut remaining) = (self.relays.clone(), members.iter());
+        let mut candidates = candidates.into_iter().filter(|candidate| !previous_relays.contains(candidate));
+        for group in order {
+            if sizes[group] == 0 {
+                self.relays[group] = candidates.next().unwrap_or(self.relays[group]);
+            }
+            let free_count = (MAX_GROWTH_FACTOR * group_size - sizes[group]).min(group_size);
+            self.groups.extend(remaining.by_ref().take(free_count).map(|&member| (member, group)));
+        }
+    }
+}

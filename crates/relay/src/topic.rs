@@ -1,0 +1,80 @@
+//! Which messages go through relays, and which replies belong to them.
+
+use wildgate_types::{Message, Peer, Probe, QuorumCertificate, Rank, Round, View};
+
+/// From this attempt of an epoch on, a view's messages are direct until it has a certificate.
+const FIRST_DIRECT_ATTEMPT: u32 = 8;
+
+/// Names a broadcast among those of its origin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Topic {
+    Proposal(Rank),
+    /// With the rank of the highest certificate, and the view of the timeout certificate.
+    SyncInfo(Rank, Option<View>),
+    /// With the `probe_id`.
+    Probe(u64),
+    /// With the round of the first entry.
+    Preview(Round),
+}
+
+impl Topic {
+    /// `None` unless `origin` may send `message` through relays.
+    pub(crate) fn from_broadcast(origin: Peer, message: &Message) -> Option<Self> {
+        match (origin, message) {
+            (Peer::Validator(_), Message::Proposal(proposal)) => Some(Self::Proposal(proposal.block.rank)),
+            (Peer::Validator(_) | Peer::Producer(_), Message::SyncInfo(sync_info)) => Some(Self::SyncInfo(
+                sync_info.highest_certificate.vote.rank,
+                sync_info.timeout_certificate.as_ref().map(|certificate| certificate.view),
+            )),
+            (Peer::Producer(_), Message::Probe(probe)) => Some(Self::Probe(probe.probe_id)),
+            (Peer::Producer(_), Message::EntryPreview { entries, .. }) => {
+                Some(Self::Preview(entries.first()?.round))
+            }
+            _ => None,
+        }
+    }
+
+    /// The broadcast that `message` answers.
+    pub(crate) fn from_reply(message: &Message) -> Option<Self> {
+        match *message {
+            Message::Vote(vote) => Some(Self::Proposal(vote.data.rank)),
+            Message::ProbeReply { probe_id, .. } => Some(Self::Probe(probe_id)),
+            Message::PreviewVerified { round } => Some(Self::Preview(round)),
+            _ => None,
+        }
+    }
+
+    /// Whether a member replies at once, so that a missing reply indicates a faulty route.
+    pub(crate) fn has_prompt_reply(self) -> bool {
+        matches!(self, Self::Proposal(_) | Self::Probe(_))
+    }
+}
+
+/// The view of a broadcast, and its origin's highest certificate.
+#[derive(Clone, Copy)]
+pub(crate) struct ViewState<'a> {
+    pub view: View,
+    pub certificate: &'a QuorumCertificate,
+}
+
+impl<'a> ViewState<'a> {
+    pub fn from_broadcast(message: &'a Message) -> Option<Self> {
+        let (view, certificate) = match message {
+            Message::Proposal(proposal) => (proposal.block.rank.view, &proposal.block.parent_certificate),
+            Message::Probe(Probe { view, sync_info, .. }) => (*view, &sync_info.highest_certificate),
+            Message::SyncInfo(sync_info) => {
+                let certificate = &sync_info.highest_certificate;
+                let next_view =
+                    sync_info.timeout_certificate.as_ref().map(|timeout| timeout.view.get_next_attempt());
+                (next_view.unwrap_or_default().max(certificate.vote.rank.view), certificate)
+            }
+            _ => return None,
+        };
+        Some(Self { view, certificate })
+    }
+
+    /// A retry ends with its view, so relays could otherwise lose a message in every one of many short views.
+    pub fn requires_direct_messages(self) -> bool {
+        self.view.attempt >= FIRST_DIRECT_ATTEMPT && self.certificate.vote.rank.view < self.view
+    }
+}

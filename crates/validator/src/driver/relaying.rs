@@ -1,0 +1,69 @@
+//! The driver's calls to the relay layer, which exists only with `Tuning::has_relays`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use wildgate_consensus::{Envelope, Input};
+use wildgate_node::NodeConfig;
+use wildgate_relay::{RelayConfig, RelayLayer, Topic, create_secret_source};
+use wildgate_types::{Committee, Message, Peer, ValidatorIndex};
+
+use super::Driver;
+
+pub(crate) fn create_relay_layer(
+    config: &NodeConfig,
+    committee: &Arc<Committee>,
+    index: ValidatorIndex,
+) -> Option<Box<RelayLayer>> {
+    config.tuning.has_relays.then(|| {
+        Box::new(RelayLayer::new(RelayConfig {
+            committee: committee.clone(),
+            identity: index.into(),
+            block_interval: config.tuning.block_interval,
+            secrets: create_secret_source(committee.clone(), config.keys.clone()),
+            seed: rand::random(),
+        }))
+    })
+}
+
+impl Driver {
+    #[inline(never)]
+    pub(super) fn receive_through_relays(&mut self, sender: Peer, message: Message) -> anyhow::Result<()> {
+        let Some(layer) = &mut self.relay_layer else { return Ok(()) };
+        let now = self.start_time.elapsed();
+        for (sender, message) in layer.handle_message(now, sender, message) {
+            if matches!(message, Message::Proposal(_)) {
+                self.proposal_time.get_or_insert(now);
+            }
+            self.handle_input(Input::Message(sender, message))?;
+        }
+        self.send_through_relays(Vec::new());
+        Ok(())
+    }
+
+    /// Also sends what this validator forwards for others.
+    #[inline(never)]
+    pub(super) fn send_through_relays(&mut self, envelopes: Vec<Envelope>) {
+        let Some(layer) = &mut self.relay_layer else { return };
+        layer.set_leader(self.participant.get_leader());
+        layer.route_envelopes(self.start_time.elapsed(), envelopes);
+        for Envelope { recipients, message } in
+            self.participant.edit_relayed_envelopes(layer.take_envelopes())
+        {
+            self.validator.transport.multicast(recipients, &message);
+        }
+    }
+
+    pub(super) fn get_relay_deadline(&self) -> Duration {
+        self.relay_layer.as_ref().map_or(Duration::MAX, |layer| layer.get_next_deadline())
+    }
+
+    /// `now` is the start of the pass, so no reply that has arrived by then counts as missing.
+    pub(super) fn handle_relay_timer(&mut self, now: Duration) {
+        if let Some(layer) = self.relay_layer.as_mut().filter(|layer| layer.get_next_deadline() <= now) {
+            let open_topic = self.participant.get_open_rank().map(Topic::Proposal);
+            layer.handle_timer(now, |topic| Some(topic) == open_topic);
+            self.send_through_relays(Vec::new());
+        }
+    }
+}
