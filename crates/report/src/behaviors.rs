@@ -30,6 +30,7 @@ pub(crate) fn describe_behavior(behavior: Behavior) -> &'static str {
         Behavior::ForgeBeacon => "Proposes false beacon values.",
         Behavior::ForgeRecords => "Proposes invented, altered and replayed records.",
         Behavior::ForgeCheckpoints => "Gives wiped nodes an altered checkpoint and altered old blocks.",
+        Behavior::FaultyRelay => "Drops, corrupts and replays what it relays, and withholds some votes.",
         Behavior::LieToClients => "Reports false commits, and lies to clients that ask it directly.",
         Behavior::HideBlock => "Certifies a block that honest leaders lack, and reveals it to depose them.",
         Behavior::SplitViews => "Hides the end of its turn from half of the validators.",

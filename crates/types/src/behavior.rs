@@ -141,6 +141,9 @@ pub enum Behavior {
     /// altered parts of it. It also alters the old blocks that a node restores. A wiped node then asks other
     /// validators, and the app sees nothing.
     ForgeCheckpoints,
+    /// As a relay, drops, corrupts and replays the messages of honest validators. Answers no probe, and withholds its votes
+    /// in the first half of an honest leader's turn. An app sees a higher latency if `[tuning] relays` is on.
+    FaultyRelay,
 }
 
 impl Behavior {
@@ -151,7 +154,10 @@ impl Behavior {
 
     /// Whether an honest leader gets no valid vote from a validator with this behavior.
     pub fn withholds_votes(&self) -> bool {
-        matches!(self, Self::Silent | Self::InvalidSignatures | Self::HideBlock | Self::SplitViews)
+        matches!(
+            self,
+            Self::Silent | Self::InvalidSignatures | Self::HideBlock | Self::SplitViews | Self::FaultyRelay
+        )
     }
 }
 

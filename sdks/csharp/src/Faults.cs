@@ -55,6 +55,7 @@ public enum Behavior
     SplitViews,
     RaiseDeadlines,
     ForgeCheckpoints,
+    FaultyRelay,
 }
 
 public enum DiskMode

@@ -20,7 +20,8 @@ export type Behavior =
   | "hide_block"
   | "split_views"
   | "raise_deadlines"
-  | "forge_checkpoints";
+  | "forge_checkpoints"
+  | "faulty_relay";
 
 /** `{ count }` is a seeded choice of honest validators. */
 export type ValidatorSelector = number[] | { count: number } | "leader" | "all";

@@ -30,7 +30,8 @@ impl FaultyRelay {
     fn is_failing(&mut self, context: &mut AttackContext<'_>, origin: Peer, id: MessageId) -> bool {
         if self.first_failures.get(&origin).is_none_or(|first| first.session != id.session) {
             let offset = context.choose_index(2) * context.choose_index(MAX_CORRECT_BROADCAST_COUNT);
-            self.first_failures.insert(origin, MessageId { sequence: id.sequence.saturating_add(offset as u64), ..id });
+            self.first_failures
+                .insert(origin, MessageId { sequence: id.sequence.saturating_add(offset as u64), ..id });
         }
         !context.is_colluder(origin) && id.sequence >= self.first_failures[&origin].sequence
     }
@@ -40,7 +41,8 @@ impl Attack for FaultyRelay {
     fn intercept_envelope(&mut self, context: &mut AttackContext<'_>, envelope: Envelope) {
         let is_withheld = match &envelope.message {
             Message::Vote(vote) => {
-                !context.has_colluding_leader() && vote.data.rank.step <= context.get_committee().get_parameters().epoch_length / 2
+                !context.has_colluding_leader()
+                    && vote.data.rank.step <= context.get_committee().get_parameters().epoch_length / 2
             }
             message => matches!(message, Message::ProbeReply { .. }),
         };
@@ -69,9 +71,12 @@ impl Attack for FaultyRelay {
                     _ => {}
                 }
             }
-            Message::Relay(RelayMessage::ReplyList { id, replies }) if self.is_failing(context, recipient, *id) => {
+            Message::Relay(RelayMessage::ReplyList { id, replies })
+                if self.is_failing(context, recipient, *id) =>
+            {
                 context.record_action();
-                let honest_replies = replies.iter_mut().filter(|(member, _)| !context.is_colluder((*member).into()));
+                let honest_replies =
+                    replies.iter_mut().filter(|(member, _)| !context.is_colluder((*member).into()));
                 honest_replies.for_each(|(_, reply)| corrupt_bytes(&mut reply.ciphertext));
             }
             _ => {}

@@ -3,6 +3,7 @@
 mod censor;
 mod discard_parent;
 mod equivocate;
+mod faulty_relay;
 mod flood_certificates;
 mod forge_beacon;
 mod forge_checkpoints;
@@ -48,6 +49,7 @@ pub(crate) fn create_attack(behavior: Behavior) -> Box<dyn Attack> {
         Behavior::HideBlock => Box::<hide_block::HideBlock>::default(),
         Behavior::SplitViews => Box::<split_views::SplitViews>::default(),
         Behavior::RaiseDeadlines => Box::<raise_deadlines::RaiseDeadlines>::default(),
+        Behavior::FaultyRelay => Box::<faulty_relay::FaultyRelay>::default(),
         Behavior::GrindSchedule => Box::<grind_schedule::GrindSchedule>::default(),
         Behavior::FloodCertificates => Box::<flood_certificates::FloodCertificates>::default(),
     }

@@ -31,6 +31,7 @@ mod read_api;
 mod read_lag;
 mod readers;
 mod recovery;
+mod relays;
 mod released_data;
 mod request_faults;
 mod response_faults;

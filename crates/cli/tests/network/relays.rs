@@ -18,7 +18,12 @@ fn sum_counter(network: &TestNetwork, name: &str) -> u64 {
 }
 
 /// Submits records until `is_done`, and appends their receipts.
-fn submit_until(network: &TestNetwork, receipts: &mut Vec<Value>, description: &str, is_done: impl Fn() -> bool) {
+fn submit_until(
+    network: &TestNetwork,
+    receipts: &mut Vec<Value>,
+    description: &str,
+    is_done: impl Fn() -> bool,
+) {
     wait_until(description, || {
         for _ in 0..4 {
             receipts.push(network.submit_bet(&receipts.len().to_string()));
@@ -31,7 +36,10 @@ fn assert_receipts_match_the_log(network: &TestNetwork, receipts: &[Value]) {
     for (position, receipt) in receipts.iter().enumerate() {
         let record = &network.get_json(&format!("/v1/records?from={position}&limit=1"))["records"][0];
         assert_eq!(receipt["first_position"], position);
-        assert_eq!((&record["data"]["id"], &record["height"]), (&json!(position.to_string()), &receipt["height"]));
+        assert_eq!(
+            (&record["data"]["id"], &record["height"]),
+            (&json!(position.to_string()), &receipt["height"])
+        );
     }
     network.run_successfully(&["audit"]);
 }
@@ -42,7 +50,8 @@ fn proposals_and_votes_go_through_relays() {
     submit_until(&network, &mut receipts, "the validators report 100 blocks' messages", || {
         sum_counter(&network, "messages_sent.relay") > 100 * 2 * VALIDATOR_COUNT as u64
     });
-    let direct_count = sum_counter(&network, "messages_sent.proposal") + sum_counter(&network, "messages_sent.vote");
+    let direct_count =
+        sum_counter(&network, "messages_sent.proposal") + sum_counter(&network, "messages_sent.vote");
     assert!(direct_count < 10 * 2 * VALIDATOR_COUNT as u64, "{direct_count} direct proposals and votes");
     assert_eq!(sum_counter(&network, "messages_rejected.unexpected_message"), 0);
     assert_receipts_match_the_log(&network, &receipts);
@@ -57,7 +66,8 @@ fn a_bare_quorum_commits_and_replaces_leaders_while_a_third_of_the_relays_fail()
         json!({"type": "hostile", "validators": validators, "behaviors": ["faulty_relay", "stall_leader"]}),
         json!({"type": "crash", "validators": validators}),
     ] {
-        let (id, description) = (network.start_fault(fault.clone()), format!("two leaders have failed with {fault}"));
+        let (id, description) =
+            (network.start_fault(fault.clone()), format!("two leaders have failed with {fault}"));
         let count_certificates = || network.get_state().validators[1].report.counters["timeout_certificates"];
         let certificate_count = count_certificates();
         submit_until(&network, &mut receipts, &description, || count_certificates() >= certificate_count + 2);

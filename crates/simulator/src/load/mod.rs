@@ -63,7 +63,7 @@ fn build_config(seed: u64, validator_count: usize, options: &SimulatedLoadOption
     };
     ClusterConfig {
         parameters,
-        tuning,
+        tuning: Tuning { has_relays: options.relays, ..tuning },
         max_latency: LOOPBACK_LATENCY,
         load: LoadShape {
             records_per_request: options.rate.div_ceil(REQUESTS_PER_S) as usize,

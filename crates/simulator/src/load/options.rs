@@ -46,6 +46,9 @@ pub struct SimulatedLoadOptions {
     /// The heights per epoch [default: as for a real network]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(2..), requires = "load")]
     pub epoch_length: Option<u16>,
+    /// Forward broadcasts through relays, as `relays` in a scenario's `[tuning]` does
+    #[arg(long, requires = "load")]
+    pub relays: bool,
     /// Replace the CPU time of operations, in microseconds, such as signature=80,pairing=800
     #[arg(long, value_name = "LIST", value_delimiter = ',', value_parser = parse_cost, requires = "load")]
     pub costs: Vec<(Operation, Duration)>,

@@ -53,6 +53,7 @@ Behavior = Literal[
     "split_views",
     "raise_deadlines",
     "forge_checkpoints",
+    "faulty_relay",
 ]
 
 
