@@ -1,8 +1,4 @@
-//! A forwarding layer between a state machine and its connections, with no IO, clock or threads.
-//!
-//! An *origin*, which is a leader or a producer, sends a broadcast to about `√n` *relays* instead of `n` *members*, and
-//! receives their replies in as many lists. A relay can neither forge a message nor read a reply. It can drop, delay or
-//! reorder them, as the network can, so the state machines need no rule for it. `docs/relays.md` is the specification.
+#![doc = include_str!("../README.md")]
 
 mod broadcast;
 mod cipher;

@@ -1,4 +1,4 @@
-//! The messages of the relay layer. See `docs/relays.md`.
+//! The messages of the relay layer. See `crates/relay/README.md`.
 
 use std::io;
 
