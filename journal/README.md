@@ -3,7 +3,25 @@
 One file per design decision: the problem, each option with its numbers, and what failed. An entry describes the code and the
 machines of its time. The [docs](../README.md#documentation) describe the present product, and have the current figures.
 
-[`bugs/`](bugs) has one file per bug: who found it, how it showed, its cause, its fix with the cost, and its test.
+## The decisions that shape the design
+
+Read these first. The later sections list every entry by area, and the [bugs](#bugs) come last.
+
+| Decision | Why |
+|---|---|
+| [Validators store shards, not copies](erasure-or-replication.md) | A copy per validator multiplies every byte by 100 on one runner's disk. |
+| [Votes are aggregated on BN254](vote-scheme.md), and [most certificate checks are deferred](certificate-cost.md) | One pairing check per validator and block took nearly all the CPU time. |
+| [The gateway times the leader](producer-deadline.md) | When each validator timed it, a coalition stopped commits for minutes, and busy machines deposed honest leaders. |
+| [The chain's time comes from the writers](time-from-the-writers.md) | A leader that stated the time could choose old beacon rounds, and with them the next leaders. |
+| [The operators decide whether a draw is late](cutoffs-from-operators.md) | Only they know what was public when. The gateway's clock needed a correction for each new case. |
+| [One gateway at a time holds the write lease](write-lease.md) | With one index of keys per gateway, a retry on another gateway was saved twice. |
+| [Findings are a pure function of a trace](trace-checker.md) | Inferring them online gave false verdicts. Where a correct and a defective app send the same requests, a finding is only suspected. |
+| [`explore` tries one fault at a time](explore.md) | Presets reach only the first request of each kind, and a single fault needs almost no shrinking. |
+| [Backups are snapshots](snapshots.md) | A launch cannot tell a torn copy from a loss, so repairing copies lost confirmed records. |
+| [Logs are sealed in segments with checkpoints](segments-and-checkpoints.md) | Starts and recoveries took longer as the log grew, and nothing could be removed from it. |
+| [One controller changes the faults, with a majority](controller.md) | No merge can keep two acknowledged changes that contradict each other. |
+| [The supervisor is a process of its own](process-supervision.md) | A CI job can be killed at any moment, and must leave nothing behind. |
+| [A deterministic simulator runs the production code](simulator.md) | The faults that break consensus need interleavings that real processes rarely reach. |
 
 ## Consensus
 
@@ -25,6 +43,7 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 
 ## The cost of a block
 
+- [where-the-time-goes](where-the-time-goes.md): Each step of a record's latency and of a block's CPU time, against its floor
 - [baseline](baseline.md): The first commit that ran the whole job, and its figures
 - [certificate-cost](certificate-cost.md): Ways to avoid a pairing check per validator and block
 - [signature-scheme](signature-scheme.md): The comparison of signature schemes that chose BLS
@@ -56,6 +75,7 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 ## Beacon and draws
 
 - [cutoffs-from-operators](cutoffs-from-operators.md): The `late` flag from the operators' own logs
+- [beacon-check-cost](beacon-check-cost.md): Where a round's check spends its time, and the BLS12-381 pairing with AVX-512 IFMA
 - [backlog-pace](backlog-pace.md): Draining a beacon backlog as fast as idle CPU time allows
 - [beacon-load](beacon-load.md): Keeping backlogs, floods and each round's checks off the voting path
 - [late-flag](late-flag.md): The clock margin, and a leader's choice after the loss of a gateway
@@ -82,6 +102,7 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 - [freshness](freshness.md): How a restarted validator proves that it has every confirmed record
 - [load-shedding](load-shedding.md): Refusing writes under overload
 - [gateway-game-load](gateway-game-load.md): The gateway under game traffic
+- [gateway-one-core](gateway-one-core.md): The cost of a record in the gateway and the checker, on one core
 - [validator-reads](validator-reads.md): What a read costs a validator
 - [read-priorities](read-priorities.md): Reads on a busy core
 - [prefix-and-descending-reads](prefix-and-descending-reads.md): `key_prefix` and `order=desc`
@@ -130,3 +151,8 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 - [fuzzing-and-review](fuzzing-and-review.md): Fuzzing the decoders, and what reading found instead
 - [test-queue](test-queue.md): One queue for all tests, with weights, seeds and kept failures
 - [chance-failures](chance-failures.md): Finding the races behind tests that rarely fail
+
+## Bugs
+
+[`bugs/`](bugs) has one file per bug: who found it, how it showed, its cause, its fix with the cost, and its test. Each file is named for its
+symptom, so search the names and the text, as in `git grep -il 'power loss' journal/bugs`.

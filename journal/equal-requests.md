@@ -3,7 +3,7 @@
 ## Problem
 
 A correct app must get no finding, and no other traffic may hide one. A rule sees only requests, so it gives two apps with the same requests
-the same verdict. This entry has each such pair behind the [limits](../docs/findings.md#limits).
+the same verdict. This entry has each such pair behind the [limits](../docs/guides/findings.md#what-findings-cannot-show).
 
 ## The correct app passes
 
@@ -24,7 +24,7 @@ finding, since the app then never does the wrong thing, and only a `key` or `kin
 ## The app must say which it is
 
 In these pairs the shared requests are the definition of the finding, so passing the correct app by default would remove the finding for every app.
-The difference is in what the records mean, or in what the client computes, and one [setting](../docs/findings.md#settings) states it.
+The difference is in what the records mean, or in what the client computes, and one [setting](../docs/reference/scenarios.md#findingsettings) states it.
 
 | Requests | The defective app | The correct app | Setting |
 |---|---|---|---|

@@ -31,7 +31,7 @@ rounds. On 100 validators each game ran with one seed.
 | One validator | `unverified_read` | 20/20 | 20/20 | 2/2 |
 
 The miss repeats with its seed, 22. A seeded fault refused the draw's first attempt, so the third bet preceded the draw in the log
-and was not late. A test that sends the bet once the draw is in the log exposes the defect with that seed, and `docs/findings.md` now says so.
+and was not late. A test that sends the bet once the draw is in the log exposes the defect with that seed, and `docs/guides/findings.md` now says so.
 
 The abandoned write gave no finding, because both games read the bets from the log to settle them. Only an assertion exposes it.
 

@@ -1,4 +1,7 @@
-"""Deals cards that only their player sees, from a deck that the dealer cannot arrange. See docs/hidden-cards.md."""
+"""Deals cards that only their player sees, from a deck that the dealer cannot arrange.
+
+See docs/guides/draws.md#hidden-cards.
+"""
 
 import hashlib
 import secrets

@@ -1,4 +1,4 @@
-# One run on 10 machines. Use one namespace per run; docs/multi-machine.md has the commands.
+# One run on 10 machines. Use one namespace per run; docs/guides/machines.md has the commands.
 apiVersion: v1
 kind: Service
 metadata:

@@ -7,7 +7,7 @@
 
 **Cause:** A key needs the same boundaries in each run, so the size that suits a slow link cannot grow.
 
-**Fix:** `docs/cli.md` states 1 MiB. The size stays, since larger requests are never saved on a slow link. Release 0.3.0 has
+**Fix:** `docs/reference/commands.md` states 1 MiB. The size stays, since larger requests are never saved on a slow link. Release 0.3.0 has
 no such option.
 
 **Cost:** The lower speed with a key remains.

@@ -1,5 +1,5 @@
 //! The hostile behaviors of a validator. Each one wraps the inputs and outputs of the honest
-//! [`wildgate_consensus::Replica`], which never learns of it. `docs/faults.md` describes their effects.
+//! [`wildgate_consensus::Replica`], which never learns of it. `docs/reference/scenarios.md#faulttype` describes their effects.
 
 mod attack;
 mod behaviors;

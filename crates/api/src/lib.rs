@@ -1,4 +1,4 @@
-//! The JSON types of Wildgate's HTTP API, for servers and clients. `docs/http-api.md` is the reference.
+//! The JSON types of Wildgate's HTTP API, for servers and clients. `docs/reference/http-api.md` is the reference.
 
 pub mod activity;
 mod model;

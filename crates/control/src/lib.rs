@@ -2,6 +2,8 @@
 //!
 //! [`LaunchedNetwork::start`] spawns a supervisor, which binds every port, spawns one process per node and
 //! serves the control API. [`ControlClient`] calls that API.
+//!
+#![doc = include_str!("../README.md")]
 
 pub mod access;
 pub mod addresses;

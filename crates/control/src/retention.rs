@@ -1,4 +1,4 @@
-//! The files in `retention/`, which stand for the history that `retain` has removed. See `docs/retention.md`.
+//! The files in `retention/`, which stand for the history that `retain` has removed. See `crates/supervisor/README.md`.
 //!
 //! The invariant: a node removes a height only after `index.json` lists an audited prefix of the chain that contains it.
 //! The longest listed prefix is the floor of the shards, and the shortest one that of the blocks and the gateways' copies.

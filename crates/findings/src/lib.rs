@@ -1,7 +1,7 @@
 //! Finds defects of an app. The crate has no IO and no clock.
 //!
 //! [`Checker`] derives the findings from the trace of the app's requests, and [`LogInspector`] finds what a log alone
-//! shows. `docs/findings.md` states the rules for users.
+//! shows. `docs/guides/findings.md` states the rules for users.
 
 mod checker;
 mod finding;

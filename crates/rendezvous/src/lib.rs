@@ -6,6 +6,8 @@
 //!
 //! The rendezvous takes no part in ordering or in changes of faults. Its `channel` to a machine stays open only so that
 //! the machine stops when the rendezvous ends.
+//!
+#![doc = include_str!("../README.md")]
 
 mod channel;
 mod join;

@@ -1,5 +1,5 @@
 //! Wildgate's HTTP server: the access guard, and the read routes that gateways and validators share.
-//! `docs/http-api.md` is the reference for users.
+//! `docs/reference/http-api.md` is the reference for users.
 
 mod arrival;
 mod backlog;

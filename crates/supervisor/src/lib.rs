@@ -3,6 +3,8 @@
 //! `launch` builds the `Supervisor` and ends it, `reconcile` applies the fault plan to the local `node`
 //! tasks, `controller` changes the plan and replicates it on other machines, and `control`
 //! serves the API. Everything runs on the main thread.
+//!
+#![doc = include_str!("../README.md")]
 
 mod app_activity;
 mod attribution;

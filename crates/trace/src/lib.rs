@@ -2,6 +2,8 @@
 //!
 //! A trace is self-contained: `wildgate-findings` derives the findings from it alone. Reads with
 //! `User-Agent: wildgate-internal` are not recorded.
+//!
+#![doc = include_str!("../README.md")]
 
 mod encoding;
 mod entry;

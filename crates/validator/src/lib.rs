@@ -2,6 +2,8 @@
 //!
 //! One thread votes: its driver polls the peer connections, writes the log and sends, with no async runtime. The
 //! main thread, at a lower priority, runs the rest: HTTP, the shard repair, handshakes and reports.
+//!
+#![doc = include_str!("../README.md")]
 
 mod counters;
 mod driver;

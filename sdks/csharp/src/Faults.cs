@@ -89,7 +89,7 @@ public sealed class ValidatorSelector
     }
 }
 
-/// <summary>A fault of docs/faults.md. Durations are rounded to milliseconds. The network refuses a field of another fault type.</summary>
+/// <summary>A fault of docs/reference/scenarios.md#faulttype. Durations are rounded to milliseconds. The network refuses a field of another fault type.</summary>
 public sealed record Fault(FaultType Type)
 {
     public ValidatorSelector? Validators { get; init; }

@@ -5,7 +5,7 @@ namespace Wildgate;
 /// <summary>A defect of an app that the network has seen in its requests.</summary>
 public sealed record Finding
 {
-    /// <summary>A name of docs/findings.md, such as <c>duplicate_write</c>.</summary>
+    /// <summary>A name of docs/guides/findings.md, such as <c>duplicate_write</c>.</summary>
     public required string Name { get; init; }
 
     public required IReadOnlyList<long> Positions { get; init; }

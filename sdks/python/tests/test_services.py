@@ -1,4 +1,4 @@
-"""Runs the examples of docs/services.md."""
+"""Runs the consumer and the competing instances of docs/guides/clients.md."""
 
 import re
 import sqlite3
@@ -9,9 +9,9 @@ import pytest
 
 from wildgate import Client, Network
 
-PAGE = (Path(__file__).resolve().parents[3] / "docs/services.md").read_text()
-EXAMPLES = {}
-exec("".join(re.findall(r"```python\n(.*?)```", PAGE, re.DOTALL)), EXAMPLES)
+PAGE = (Path(__file__).resolve().parents[3] / "docs/guides/clients.md").read_text()
+EXAMPLES = {"Client": Client}
+exec("".join(code for code in re.findall(r"```python\n(.*?)```", PAGE, re.DOTALL) if "def " in code), EXAMPLES)
 
 
 @pytest.fixture(scope="module")

@@ -1,4 +1,4 @@
-//! Keeps the data directory within `retain`. See `docs/retention.md`.
+//! Keeps the data directory within `retain`. See `crates/supervisor/README.md`.
 //!
 //! The supervisor deletes no history itself. It audits a prefix of the chain, stores that, and then raises the floors in the
 //! nodes' directives. The retry window and the audit take precedence over the size, and an excess is reported.
