@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use wildgate_trace::{
     Delivery, Entry, Event, FaultId, Node, RecordSummary, Request, Response, SmolStr, Write,
 };
@@ -12,7 +13,7 @@ use wildgate_trace::{
 use super::hash_value;
 
 /// Of a write in a finding's `requests`.
-const MAX_LISTED_RECORD_COUNT: usize = 10;
+pub(super) const MAX_LISTED_RECORD_COUNT: usize = 10;
 
 /// The true time is within these bounds.
 #[derive(Clone, Copy, Debug, Default)]
@@ -100,16 +101,19 @@ impl Target {
     }
 
     pub fn matches_record(&self, record: &RecordSummary) -> bool {
-        let has_prefix =
-            |prefix: &SmolStr| record.key.as_ref().is_some_and(|key| key.starts_with(prefix.as_str()));
-        (self.key.is_none() || self.key == record.key)
-            && self.key_prefix.as_ref().is_none_or(has_prefix)
-            && self.kind.as_ref().is_none_or(|kind| *kind == record.kind)
+        self.matches_labels(&record.kind, &record.key)
             && (self.route != Route::Draws || record.draw.is_some())
+    }
+
+    pub fn matches_labels(&self, kind: &SmolStr, key: &Option<SmolStr>) -> bool {
+        let has_prefix = |prefix: &SmolStr| key.as_ref().is_some_and(|key| key.starts_with(prefix.as_str()));
+        (self.key.is_none() || self.key == *key)
+            && self.key_prefix.as_ref().is_none_or(has_prefix)
+            && self.kind.as_ref().is_none_or(|expected| expected == kind)
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct End {
     pub time_us: u64,
     pub clock_error_us: u32,
@@ -180,15 +184,6 @@ impl Exchange {
             write,
             ..self.request
         }
-    }
-
-    /// Returns it and `index`, or a copy with only the record at `index` if a finding could not list all.
-    pub fn retain_record(self: &Arc<Self>, index: usize) -> (Arc<Self>, usize) {
-        if self.list_records().len() <= MAX_LISTED_RECORD_COUNT || self.end.get().is_none() {
-            return (self.clone(), index);
-        }
-        let request = self.copy_request(vec![self.list_records()[index].clone()]);
-        (Arc::new(Self { request, target: Target::default(), end: self.end.clone(), ..**self }), 0)
     }
 
     pub fn list_records(&self) -> &[RecordSummary] {

@@ -5,18 +5,14 @@
 //! only some resolutions. Each submodule states its rules. State expires only once no rule can need it.
 
 mod attempts;
-mod bets;
 mod context;
 mod direct_reads;
 mod draw_retries;
 mod draws;
 mod exchange;
 mod lost_writes;
-mod overlaps;
-mod packed_draws;
 mod recent_records;
 mod report;
-mod saved_draw;
 mod storms;
 mod streams;
 

@@ -49,6 +49,10 @@ impl RecentRecords {
         {
             self.unindexed.pop_front();
         }
+        // A ring uses all of its capacity, so doubling would waste half of the memory.
+        if self.unindexed.len() == self.unindexed.capacity() {
+            self.unindexed.reserve_exact(self.unindexed.len() / 4);
+        }
         self.unindexed.push_back(record);
     }
 

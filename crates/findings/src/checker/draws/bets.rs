@@ -2,15 +2,16 @@
 //! it was ready. It is suspected if its arrival is too uncertain, if it may be the retry of another attempt, or if it
 //! may belong to another hand.
 
-use wildgate_trace::GapCause;
+use wildgate_trace::{GapCause, RecordSummary};
 
-use super::ARRIVAL_TOLERANCE_US;
-use super::attempts::{AttemptTable, FirstAttempt, SavedWrite};
-use super::context::{Context, GAP_BACKOFF_US};
-use super::exchange::Exchange;
-use super::report::{OpenFact, Report};
-use super::saved_draw::{LoggedRecord, SavedDraw};
+use super::logged_record::LoggedRecord;
+use super::saved_draw::SavedDraw;
 use crate::FindingName;
+use crate::checker::ARRIVAL_TOLERANCE_US;
+use crate::checker::attempts::{AttemptTable, FirstAttempt, SavedWrite};
+use crate::checker::context::{Context, GAP_BACKOFF_US};
+use crate::checker::exchange::Exchange;
+use crate::checker::report::{OpenFact, Report};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Timing {
@@ -19,36 +20,43 @@ enum Timing {
     Late,
 }
 
-#[derive(Clone)]
-pub(super) struct Bet {
-    record: LoggedRecord,
+pub struct Bet {
+    pub record: LoggedRecord,
+    pub timing: BetTiming,
+}
+
+/// What decides whether a bet must be kept.
+pub struct BetTiming {
+    position: u64,
+    write_id: u64,
     first: FirstAttempt,
     /// Of the equal bets that were not saved, and whose retry this one may be.
     other_attempts: Vec<FirstAttempt>,
 }
 
 fn judge_attempt(FirstAttempt { arrival, seen_height }: FirstAttempt, draw: &SavedDraw) -> Timing {
-    let has_seen_draw = !draw.is_scheduled && seen_height >= draw.record.height;
+    let has_seen_draw = !draw.is_scheduled && seen_height >= draw.record.write.height;
     let is_pending = draw.readiness.is_none_or(|readiness| arrival.latest_us < readiness.time.earliest_us);
     // A bet on the next hand may follow the outcome at once.
     let is_ready = draw.readiness.is_some_and(|readiness| {
-        (seen_height >= readiness.height && readiness.height > draw.record.height)
+        (seen_height >= readiness.height && readiness.height > draw.record.write.height)
             || (!is_pending
                 && arrival.earliest_us.saturating_add(ARRIVAL_TOLERANCE_US) >= readiness.time.latest_us)
     });
-    if is_ready || (!has_seen_draw && arrival.latest_us <= draw.closing_time.earliest_us) {
+    if is_ready || (!has_seen_draw && arrival.latest_us <= draw.get_closing_time().earliest_us) {
         Timing::Timely
-    } else if is_pending && (has_seen_draw || arrival.earliest_us > draw.closing_time.latest_us) {
+    } else if is_pending && (has_seen_draw || arrival.earliest_us > draw.get_closing_time().latest_us) {
         Timing::Late
     } else {
         Timing::Uncertain
     }
 }
 
-impl Bet {
-    pub fn new(record: LoggedRecord, saved: &SavedWrite, attempts: &AttemptTable) -> Self {
-        let (first, writes) = attempts.find_first_attempts(saved, record.get_summary());
-        Self { first, other_attempts: writes.iter().map(|write| write.first).collect(), record }
+impl BetTiming {
+    pub fn new(position: u64, summary: &RecordSummary, saved: &SavedWrite, attempts: &AttemptTable) -> Self {
+        let (first, writes) = attempts.find_first_attempts(saved, summary);
+        let other_attempts = writes.iter().map(|write| write.first).collect();
+        Self { position, write_id: saved.exchange.write_id, first, other_attempts }
     }
 
     pub fn get_earliest_time(&self) -> u64 {
@@ -58,18 +66,10 @@ impl Bet {
             .fold(self.first.arrival.earliest_us, u64::min)
     }
 
-    pub fn add_attempt(&mut self, exchange: &Exchange) {
-        if exchange.write_id == self.record.exchange.write_id {
-            self.first = self.first.select_earlier(FirstAttempt::new(exchange));
-        }
-    }
-
     fn judge_timing(&self, draw: &SavedDraw) -> Timing {
         let timing = judge_attempt(self.first, draw);
         match self.other_attempts.iter().all(|attempt| judge_attempt(*attempt, draw) == timing) {
-            _ if self.record.position <= draw.record.position
-                || self.record.exchange.write_id == draw.record.exchange.write_id =>
-            {
+            _ if self.position <= draw.record.position || self.write_id == draw.record.write.id => {
                 Timing::Timely
             }
             true => timing,
@@ -89,31 +89,39 @@ impl Bet {
         }
         uncertain_position
     }
+}
+
+impl Bet {
+    pub fn add_attempt(&mut self, exchange: &Exchange) {
+        if exchange.write_id == self.timing.write_id {
+            self.timing.first = self.timing.first.select_earlier(FirstAttempt::new(exchange));
+        }
+    }
 
     /// For a bet that may precede the readiness of a draw that has expired.
     pub fn report_expired_draw(&self, report: &mut Report) {
         let (record, name) = (&self.record, FindingName::BetAfterDraw);
         let open_fact =
             Some("whether the bet arrived while a draw was pending, since it was recorded long afterwards");
-        report.add_finding((name, open_fact), record.get_summary().key.as_deref(), |context| {
+        report.add_finding((name, open_fact), record.decode_key().as_deref(), |context| {
             let event = format!(
                 "The bet at position {} was first sent before an earlier draw on its key was ready",
                 record.position
             );
-            record.create_finding((name, event, vec![record.position]), &[], context)
+            record.create_finding((name, event, vec![record.position]), None, context)
         });
     }
 
     /// `None` if it is timely.
     fn judge_bet(&self, draw: &SavedDraw, has_other_draw: bool, context: &Context) -> Option<OpenFact> {
-        let timing = self.judge_timing(draw);
-        let start_us = self.first.arrival.earliest_us.saturating_sub(GAP_BACKOFF_US);
-        let end_us = draw.closing_time.latest_us.saturating_add(ARRIVAL_TOLERANCE_US);
+        let timing = self.timing.judge_timing(draw);
+        let start_us = self.timing.first.arrival.earliest_us.saturating_sub(GAP_BACKOFF_US);
+        let end_us = draw.get_closing_time().latest_us.saturating_add(ARRIVAL_TOLERANCE_US);
         let may_hide_attempt =
             context.list_gaps(start_us..end_us).any(|gap| gap.cause != GapCause::Pause || gap.is_open());
         Some(match timing {
             Timing::Timely => return None,
-            Timing::Uncertain if judge_attempt(self.first, draw) == timing => {
+            Timing::Uncertain if judge_attempt(self.timing.first, draw) == timing => {
                 Some("whether the bet arrived while the draw was pending")
             }
             Timing::Uncertain => Some("whether the bet is the retry of an equal one that was not saved"),
@@ -129,21 +137,24 @@ impl Bet {
 }
 
 /// One finding has all proven bets on `draw` or, without one, all suspected ones. `has_other_draw` refers to its scope.
-pub(super) fn report_late_bets(draw: &SavedDraw, has_other_draw: bool, report: &mut Report) {
+pub fn report_late_bets(draw: &SavedDraw, has_other_draw: bool, report: &mut Report) {
     let mut bets = Vec::from_iter(
-        draw.bets.iter().filter_map(|bet| Some((bet.judge_bet(draw, has_other_draw, report.context)?, bet))),
+        draw.get_details()
+            .bets
+            .iter()
+            .filter_map(|bet| Some((bet.judge_bet(draw, has_other_draw, report.context)?, bet))),
     );
     bets.sort_by_key(|(open_fact, bet)| (open_fact.is_some(), bet.record.position));
     let Some(&(open_fact, first)) = bets.first() else { return };
     bets.retain(|(other, _)| other.is_some() == open_fact.is_some());
     let name = FindingName::BetAfterDraw;
-    report.add_finding((name, open_fact), first.record.get_summary().key.as_deref(), |context| {
+    report.add_finding((name, open_fact), first.record.decode_key().as_deref(), |context| {
         let event = format!(
             "The bet at position {} was first sent after the draw at position {} on its key was saved, while that draw was pending",
             first.record.position, draw.record.position
         );
         let positions = bets.iter().map(|(_, bet)| bet.record.position).chain([draw.record.position]);
-        let finding = first.record.create_finding((name, event, positions.collect()), &[&draw.record], context);
-        draw.complete_finding(finding, first.first.arrival.latest_us, context)
+        let finding = first.record.create_finding((name, event, positions.collect()), Some(&draw.record), context);
+        draw.complete_finding(finding, first.timing.first.arrival.latest_us, context)
     });
 }

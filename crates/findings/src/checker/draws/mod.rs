@@ -1,0 +1,133 @@
+//! Keeps the saved draws for as long as a bet, a later draw or a read may concern them.
+
+mod bets;
+mod logged_record;
+mod overlaps;
+mod reads;
+mod report;
+mod saved_draw;
+mod scopes;
+mod store;
+mod writes;
+
+use std::collections::BTreeSet;
+
+use foldhash::HashMap;
+use smallvec::SmallVec;
+use wildgate_trace::Fingerprint;
+
+use self::bets::Bet;
+use self::logged_record::LoggedRecord;
+use self::overlaps::Overlap;
+use self::saved_draw::{Readiness, SavedDraw};
+use self::scopes::ScopeTable;
+use self::store::DrawStore;
+use super::attempts::AttemptTable;
+use super::exchange::Bounds;
+use super::{RETRY_PERIOD_US, SECOND_US};
+
+/// Beyond this many draws, a ready one is kept only as long as the trace shows a need for it.
+const MIN_DRAW_COUNT: usize = 1 << 13;
+
+/// The writes with a draw on one scope whose position is not known yet, and the bets that were saved meanwhile.
+#[derive(Default)]
+struct UnlocatedDraws {
+    /// Sorted.
+    write_ids: SmallVec<[u64; 2]>,
+    bets: Vec<Bet>,
+}
+
+struct RepeatedId {
+    first_position: u64,
+    /// `None` if that draw was no longer stored.
+    first: Option<LoggedRecord>,
+    second: LoggedRecord,
+}
+
+#[derive(Default)]
+pub(super) struct DrawTable {
+    draws: DrawStore,
+    scopes: ScopeTable,
+    unlocated: HashMap<u64, UnlocatedDraws>,
+    /// The bets that may precede the `expired_ready_us` of their scope.
+    old_bets: Vec<Bet>,
+    overlaps: Vec<Overlap>,
+    /// The positions of the draws.
+    pending_by_round: HashMap<u64, Vec<u64>>,
+    ready_rounds: HashMap<u64, Readiness>,
+    commit_times: HashMap<u64, Bounds>,
+    /// By `hash_purpose`.
+    first_positions: HashMap<Fingerprint, u64>,
+    repeated_ids: Vec<RepeatedId>,
+    /// For `RecordLogger`.
+    buffer: Vec<u8>,
+}
+
+/// Call it whenever the time of the readiness of `draw` is set.
+fn mark_ready(scopes: &mut ScopeTable, draw: &SavedDraw) {
+    if let Some(scope) = draw.scope {
+        scopes.mark_ready(scope, draw.record.position, draw.get_ready_time());
+    }
+}
+
+impl DrawTable {
+    pub fn add_commit(&mut self, height: u64, ready_rounds: &[u64], time: Bounds) {
+        self.commit_times
+            .entry(height)
+            .and_modify(|known| *known = known.select_earlier(time))
+            .or_insert(time);
+        ready_rounds.iter().for_each(|round| self.add_ready_round(*round, Readiness { time, height }));
+    }
+
+    fn add_ready_round(&mut self, round: u64, readiness: Readiness) {
+        let known = self.ready_rounds.entry(round).or_insert(readiness);
+        *known = Readiness {
+            time: known.time.select_earlier(readiness.time),
+            height: known.height.min(readiness.height),
+        };
+        for position in self.pending_by_round.remove(&round).unwrap_or_default() {
+            let Some(draw) = self.draws.get_draw_mut(position) else { continue };
+            draw.readiness = Some(*known);
+            if draw.may_wait_for_cutoff() {
+                draw.extend_wait(draw.get_closing_time());
+            }
+            mark_ready(&mut self.scopes, draw);
+        }
+    }
+
+    fn is_large(&self) -> bool {
+        self.draws.count_draws() > MIN_DRAW_COUNT
+    }
+
+    /// The trace has no sign of a write that is still unsaved and was first sent before `start_us`.
+    pub fn expire_draws(&mut self, start_us: u64, attempts: &AttemptTable) {
+        // A call's age, or a busy gateway, can show an earlier attempt only with the write itself.
+        let margin_us = if self.is_large() { SECOND_US } else { RETRY_PERIOD_US };
+        let start_us = start_us.saturating_sub(margin_us);
+        let is_needed = |readiness: &Readiness| readiness.time.latest_us >= start_us;
+        self.commit_times.retain(|_, time| time.latest_us >= start_us);
+        self.ready_rounds.retain(|_, readiness| is_needed(readiness));
+        let successors = self.draws.list_draws().filter_map(|draw| draw.get_details().successor.as_ref());
+        let successors = BTreeSet::from_iter(successors.map(|successor| successor.record.position));
+        self.draws.retain_draws(|draw| {
+            draw.readiness.as_ref().is_none_or(is_needed)
+                || draw.may_have_finding()
+                || successors.contains(&draw.record.position)
+        });
+        self.scopes.expire_draws(start_us);
+        self.unlocated.retain(|_, UnlocatedDraws { write_ids, .. }| {
+            write_ids.retain(|id| {
+                attempts.get_write(*id).is_some_and(|write| write.first.arrival.latest_us >= start_us)
+            });
+            !write_ids.is_empty()
+        });
+    }
+
+    pub fn count_items(&self) -> usize {
+        self.draws.count_draws()
+            + self.scopes.count_scopes()
+            + self.unlocated.len()
+            + self.ready_rounds.len()
+            + self.commit_times.len()
+    }
+}

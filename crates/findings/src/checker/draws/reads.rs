@@ -1,0 +1,87 @@
+//! What the app's reads show about its draws: which are ready, and which it still waits for.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use wildgate_trace::Node;
+
+use super::saved_draw::{DISCONNECT_DELAY_US, Readiness, SavedDraw, hash_key};
+use super::{DrawTable, mark_ready};
+use crate::checker::SECOND_US;
+use crate::checker::exchange::{End, Exchange, Read, Route};
+
+impl DrawTable {
+    fn find_awaited_draw(&mut self, exchange: &Exchange) -> Option<&mut SavedDraw> {
+        let Route::Draw(position) = exchange.target.route else { return None };
+        let draw = self.draws.get_draw_mut(position)?;
+        (draw.record.shares_operation(&exchange.request.operation) != Some(false)).then_some(draw)
+    }
+
+    pub fn start_wait(&mut self, exchange: &Exchange) {
+        let Some(draw) = self.find_awaited_draw(exchange) else { return };
+        draw.requested_us = draw.requested_us.max(exchange.arrival.latest_us);
+        let waits = &mut draw.edit_details().waits;
+        if let Some(end_us) = waits.get_last_end().filter(|_| waits.open_count == 0).map(|end| end.time_us) {
+            waits.longest_pause_us = waits.longest_pause_us.max(exchange.time_us.saturating_sub(end_us));
+        }
+        waits.open_count += 1;
+    }
+
+    pub fn end_read(&mut self, exchange: &Arc<Exchange>, end: &End) {
+        if let (Some(round), Node::Gateway(_)) = (end.response.round, exchange.node) {
+            for position in self.pending_by_round.get(&round).into_iter().flatten() {
+                self.draws.get_draw_mut(*position).into_iter().for_each(|draw| draw.has_outcome = true);
+            }
+            self.add_ready_round(round, Readiness { time: end.get_time(), height: u64::MAX });
+        }
+        let Some(draw) = self.find_awaited_draw(exchange) else { return };
+        let delay_us = if end.response.status.is_none() && !end.is_crash { DISCONNECT_DELAY_US } else { 0 };
+        draw.requested_us = draw.requested_us.max(end.get_time().latest_us.saturating_sub(delay_us));
+        let waits = &mut draw.edit_details().waits;
+        waits.open_count = waits.open_count.saturating_sub(1);
+        let retry_after_us = u64::from(end.response.retry_after_s.unwrap_or(0)) * SECOND_US;
+        waits.longest_pause_us = waits.longest_pause_us.max(retry_after_us);
+        waits.last = Some(exchange.clone());
+    }
+
+    pub fn add_read(&mut self, read: &Read) {
+        let (exchange, target, mut rounds) = (&read.exchange, &read.exchange.target, BTreeSet::new());
+        let Some(end) = exchange.end.get() else { return };
+        if !matches!(target.route, Route::Draw(_) | Route::Draws | Route::Proof) {
+            return;
+        }
+        let pending_positions = BTreeSet::from_iter(&end.response.pending_positions);
+        let has_filter = target.get_key().is_some() || target.kind.is_some();
+        let key_hash = target.key.is_some().then(|| hash_key(&target.key));
+        let is_match = |draw: &&mut SavedDraw| {
+            key_hash.is_none_or(|hash| hash == draw.key_hash) && {
+                let labels = has_filter.then(|| draw.record.decode_labels());
+                labels.is_none_or(|(kind, key)| target.matches_labels(&kind, &key))
+            }
+        };
+        for draw in self.draws.list_range_mut(read.positions.clone()).filter(is_match) {
+            let is_pending = pending_positions.contains(&draw.record.position);
+            // A proof does not say whether its draw is pending, and a validator may lie.
+            let is_ready = target.route != Route::Proof && !is_pending;
+            match draw.readiness {
+                _ if !matches!(exchange.node, Node::Gateway(_)) => {}
+                None if is_ready => _ = rounds.insert(draw.round),
+                Some(ref mut readiness) if is_ready => {
+                    readiness.time = readiness.time.select_earlier(read.time)
+                }
+                Some(_) if is_pending && draw.may_wait_for_cutoff() => {
+                    draw.extend_wait(read.time);
+                    mark_ready(&mut self.scopes, draw)
+                }
+                _ => {}
+            }
+            if draw.record.shares_operation(&exchange.request.operation) != Some(false) {
+                draw.requested_us = draw.requested_us.max(read.time.latest_us);
+                draw.has_outcome |= is_ready || (target.route == Route::Proof && draw.readiness.is_some());
+            }
+        }
+        rounds
+            .into_iter()
+            .for_each(|round| self.add_ready_round(round, Readiness { time: read.time, height: u64::MAX }));
+    }
+}

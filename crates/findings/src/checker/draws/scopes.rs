@@ -1,0 +1,86 @@
+//! The positions of each scope's draws, in the order in which they became ready.
+
+use foldhash::HashMap;
+use smallvec::SmallVec;
+use wildgate_trace::RecordSummary;
+
+use crate::checker::hash_value;
+
+/// In place of the time of a draw's readiness.
+const PENDING_US: u64 = u64::MAX;
+
+/// The records of one scope belong together, as the bets and the draw of one hand do.
+pub fn identify_scope(record: &RecordSummary) -> Option<u64> {
+    (record.key.is_some() || record.scope_hash.is_some())
+        .then(|| hash_value((&record.key, record.scope_hash)))
+}
+
+/// What outlasts the draws of a scope.
+#[derive(Clone, Copy, Default)]
+pub struct ScopeHistory {
+    pub draw_count: u32,
+    /// Whether it has an `Overlap`.
+    pub has_overlap: bool,
+    /// The latest time at which a draw that has expired became ready.
+    pub expired_ready_us: u64,
+}
+
+#[derive(Default)]
+pub struct ScopeTable {
+    /// The latest time at which each draw or one before it became ready, and its position. The times ascend, and so do
+    /// the positions of the pending draws.
+    draws: HashMap<u64, SmallVec<[(u64, u64); 1]>>,
+    pub histories: HashMap<u64, ScopeHistory>,
+}
+
+impl ScopeTable {
+    /// The draws of `scope` that may have been pending at `time_us` or later.
+    pub fn list_positions(&self, scope: u64, time_us: u64) -> impl ExactSizeIterator<Item = u64> {
+        let draws = self.draws.get(&scope).map_or(&[][..], |draws| draws);
+        draws[draws.partition_point(|(ready_us, _)| *ready_us < time_us)..]
+            .iter()
+            .map(|(_, position)| *position)
+    }
+
+    pub fn has_pending_draw(&self, scope: u64) -> bool {
+        self.list_positions(scope, PENDING_US).len() > 0
+    }
+
+    pub fn add_pending_draw(&mut self, scope: u64, position: u64) {
+        self.histories.entry(scope).or_default().draw_count += 1;
+        let draws = self.draws.entry(scope).or_default();
+        draws.insert(draws.partition_point(|draw| *draw < (PENDING_US, position)), (PENDING_US, position));
+    }
+
+    /// A draw that was ready before is listed again.
+    pub fn mark_ready(&mut self, scope: u64, position: u64, ready_us: u64) {
+        let Some(draws) = self.draws.get_mut(&scope) else { return };
+        let ready_count = draws.partition_point(|(ready_us, _)| *ready_us < PENDING_US);
+        let previous_us = draws[..ready_count].last().map_or(0, |(ready_us, _)| *ready_us);
+        let draw = (ready_us.clamp(previous_us, PENDING_US - 1), position);
+        match draws[ready_count..].binary_search(&(PENDING_US, position)) {
+            Ok(index) => {
+                draws[ready_count..][..=index].rotate_right(1);
+                draws[ready_count] = draw;
+            }
+            Err(_) => draws.insert(ready_count, draw),
+        }
+    }
+
+    /// Forgets the draws that were ready before `start_us`.
+    pub fn expire_draws(&mut self, start_us: u64) {
+        self.draws.retain(|scope, draws| {
+            let expired_count = draws.partition_point(|(ready_us, _)| *ready_us < start_us);
+            if let Some((ready_us, _)) = draws.drain(..expired_count).next_back() {
+                let history = self.histories.entry(*scope).or_default();
+                history.expired_ready_us = history.expired_ready_us.max(ready_us);
+            }
+            !draws.is_empty()
+        });
+        self.draws.shrink_to(4 * self.draws.len());
+    }
+
+    pub fn count_scopes(&self) -> usize {
+        self.draws.len()
+    }
+}
