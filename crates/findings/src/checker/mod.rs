@@ -83,6 +83,14 @@ impl Checker {
         }
     }
 
+    /// For a network that removes its old records, and so may run without end. Otherwise each draw's id and scope stay in
+    /// memory. `repeated_draw_id` then covers at least the last 458,752 draws, and an old scope is remembered inexactly.
+    #[must_use]
+    pub fn with_bounded_history(mut self) -> Self {
+        self.draws.has_bounded_history = true;
+        self
+    }
+
     /// The entries of one node must be in order, and should be above the watermark.
     pub fn push_entry(&mut self, entry: Entry) {
         self.buffer.push(entry);
@@ -111,7 +119,12 @@ impl Checker {
         report.into_list()
     }
 
-    /// The requests, records and draws in memory, apart from up to 40 bytes for each draw's id and scope.
+    /// The ids and scopes that outlast their draws.
+    pub fn count_history_items(&self) -> usize {
+        self.draws.count_history_items()
+    }
+
+    /// The requests, records and draws in memory.
     pub fn count_retained_items(&self) -> usize {
         self.open_requests.len()
             + self.attempts.count_items()

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
+use wildgate_findings::Checker;
 use wildgate_findings::FindingName::*;
 use wildgate_trace::*;
 
@@ -345,9 +346,9 @@ fn allow_late_belongs_on_a_resend_and_not_on_a_first_attempt() {
     }
 }
 
-/// `Trace::list_findings` compares the findings of packed draws with those of the others.
+/// `Trace::list_findings` compares the findings of encoded records with those of whole requests.
 #[test]
-fn packing_the_draws_of_random_batches_changes_no_finding() {
+fn encoding_the_records_of_random_batches_changes_no_finding() {
     let mut names = BTreeSet::new();
     for seed in 0..300 {
         let (mut trace, mut random) = (Trace::new(), ChaCha8Rng::seed_from_u64(seed));
@@ -416,4 +417,52 @@ fn page_with_a_key_prefix_does_not_show_that_the_draws_of_other_keys_are_ready()
     trace.advance_time(500);
     trace.save_record(create_bet("t", 1));
     assert_eq!(trace.exit_app(), [(Proven, BetAfterDraw, vec![0, 1])]);
+}
+
+#[test]
+fn bounded_history_stops_growing_and_proves_no_bet_on_a_forgotten_key() {
+    const WRITE_RECORD_COUNT: u64 = 10_000;
+    let mut trace = Trace::new();
+    trace.has_periodic_rounds = false;
+    let mut checker = Checker::new(trace.settings.clone(), 1).with_bounded_history();
+    let mut check_entries = |trace: &mut Trace| {
+        trace.entries.drain(..).for_each(|entry| checker.push_entry(entry));
+        checker.advance_watermark(trace.now_us);
+        (checker.count_history_items(), summarize_list(&checker.list_findings(None, true).0))
+    };
+    let save_late_bet = |trace: &mut Trace, key: &str, round| {
+        let draw = change_field(create_draw(&format!("late {round}"), round), "/key", json!(key));
+        let position = trace.save_records(None, &[draw]).first_position;
+        trace.advance_time(100);
+        trace.save_records(None, &[create_bet(key, round)]);
+        trace.advance_time(100);
+        trace.commit_round(round);
+        vec![position, position + 1]
+    };
+    trace.save_records(None, &[create_draw("a", 1)]);
+    let early_positions = save_late_bet(&mut trace, "early", 1);
+    for round in 2..150 {
+        let mut request = trace.create_write(None, &[create_draw("a", round)]);
+        let records = &mut request.write.as_mut().unwrap().records;
+        let template = RecordSummary { text: None, ..records.remove(0) };
+        let keys = (0..WRITE_RECORD_COUNT).map(|index| format!("{round}/{index}"));
+        records.extend(keys.map(|key| RecordSummary { key: Some(key.into()), ..template.clone() }));
+        let sent = trace.send_request(request);
+        trace.complete_write(sent);
+        trace.commit_round(round);
+        trace.advance_time(2_000);
+        let (item_count, _) = check_entries(&mut trace);
+        assert!(item_count < 1_100_000, "item_count is {item_count} at round {round}");
+    }
+    let [forgotten_positions, new_positions] =
+        [("t", 150), ("new", 151)].map(|(key, round)| save_late_bet(&mut trace, key, round));
+    let repeated_draw = change_field(create_draw("a", 152), "/key", json!("105/0"));
+    let repeated_position = trace.save_records(None, &[repeated_draw]).first_position;
+    let expected = [
+        (Proven, BetAfterDraw, early_positions),
+        (Proven, RepeatedDrawId, vec![3 + 103 * WRITE_RECORD_COUNT, repeated_position]),
+        (Proven, BetAfterDraw, new_positions),
+        (Suspected, BetAfterDraw, forgotten_positions),
+    ];
+    assert_eq!(check_entries(&mut trace).1, expected);
 }

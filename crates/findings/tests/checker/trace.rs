@@ -313,7 +313,7 @@ impl Trace {
         for entry in &self.entries {
             entry.encode_json_line(&mut lines);
             whole.push_entry(entry.clone());
-            // Under load a write has no text, and the checker packs its draws.
+            // Under load a write has no text, and the checker keeps its records encoded.
             let mut entry = entry.clone();
             if let Event::Request(Request { write: Some(write), .. }) = &mut entry.event {
                 write.records.iter_mut().for_each(|record| record.text = None);

@@ -23,6 +23,7 @@ use wildgate_control::settings::Settings;
 use wildgate_control::{Effect, FaultRecord, Role};
 use wildgate_findings::Checker;
 use wildgate_node::data_dir::DataDir;
+use wildgate_node::heap::trim_heap;
 use wildgate_node::tracer::get_monotonic_time_us;
 use wildgate_node::{ThreadPriority, get_unix_time_ms, run_at_priority};
 use wildgate_trace::{Event, FaultEffect, FaultId, Node};
@@ -39,6 +40,8 @@ const DRAIN_INTERVAL: Duration = Duration::from_millis(250);
 const REMOTE_COLLECTION_PERIOD: u64 = 4;
 /// Lengthens that period in a large network, to the rate of the controller's heartbeats.
 const MAX_MACHINES_PER_DRAIN: u64 = 50;
+/// After so many drains, the heap returns the pages that the checker has needed for a backlog or an outage.
+const TRIM_PERIOD: u64 = 40;
 /// After this time, a collection goes on without a machine. It waits `SILENT_MACHINE_TIMEOUT` for one that was silent.
 const MACHINE_TIMEOUT: Duration = Duration::from_secs(2);
 const SILENT_MACHINE_TIMEOUT: Duration = Duration::from_millis(100);
@@ -75,6 +78,7 @@ impl TraceCollector {
     pub fn new(settings: &Settings, data_dir: &DataDir, lock: &'static DirectoryLock) -> Self {
         let (scenario, machine_count) = (&settings.scenario, settings.placement.hosts.len());
         let checker = Checker::new(scenario.findings.clone(), scenario.get_fault_limit());
+        let checker = if scenario.retain.is_some() { checker.with_bounded_history() } else { checker };
         let max_bytes =
             scenario.get_retain_share(wildgate_control::retention::SEGMENT_SHARE_DIVISOR).unwrap_or(u64::MAX);
         let store = TraceStore::new(
@@ -143,6 +147,9 @@ impl Supervisor {
                 self.collect_trace().await;
             } else {
                 self.environment.trace.drain_buffers();
+            }
+            if drain_index.is_multiple_of(TRIM_PERIOD) {
+                tokio::task::spawn_blocking(trim_heap);
             }
         }
         Ok(())

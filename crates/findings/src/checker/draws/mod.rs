@@ -1,6 +1,7 @@
 //! Keeps the saved draws for as long as a bet, a later draw or a read may concern them.
 
 mod bets;
+mod draw_ids;
 mod logged_record;
 mod overlaps;
 mod reads;
@@ -14,9 +15,9 @@ use std::collections::BTreeSet;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use wildgate_trace::Fingerprint;
 
 use self::bets::Bet;
+use self::draw_ids::DrawIds;
 use self::logged_record::LoggedRecord;
 use self::overlaps::Overlap;
 use self::saved_draw::{Readiness, SavedDraw};
@@ -46,6 +47,8 @@ struct RepeatedId {
 
 #[derive(Default)]
 pub(super) struct DrawTable {
+    /// See `Checker::with_bounded_history`.
+    pub has_bounded_history: bool,
     draws: DrawStore,
     scopes: ScopeTable,
     unlocated: HashMap<u64, UnlocatedDraws>,
@@ -56,8 +59,7 @@ pub(super) struct DrawTable {
     pending_by_round: HashMap<u64, Vec<u64>>,
     ready_rounds: HashMap<u64, Readiness>,
     commit_times: HashMap<u64, Bounds>,
-    /// By `hash_purpose`.
-    first_positions: HashMap<Fingerprint, u64>,
+    ids: DrawIds,
     repeated_ids: Vec<RepeatedId>,
     /// For `RecordLogger`.
     buffer: Vec<u8>,
@@ -115,12 +117,20 @@ impl DrawTable {
                 || successors.contains(&draw.record.position)
         });
         self.scopes.expire_draws(start_us);
+        if self.has_bounded_history {
+            let draws = self.draws.list_draws().filter(|draw| !draw.get_details().bets.is_empty());
+            self.scopes.limit_histories(draws.filter_map(|draw| draw.scope));
+        }
         self.unlocated.retain(|_, UnlocatedDraws { write_ids, .. }| {
             write_ids.retain(|id| {
                 attempts.get_write(*id).is_some_and(|write| write.first.arrival.latest_us >= start_us)
             });
             !write_ids.is_empty()
         });
+    }
+
+    pub fn count_history_items(&self) -> usize {
+        self.ids.count_ids() + self.scopes.count_histories()
     }
 
     pub fn count_items(&self) -> usize {

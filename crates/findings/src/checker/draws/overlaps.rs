@@ -32,7 +32,7 @@ impl DrawTable {
         saved: &SavedWrite,
         context: &Context,
     ) -> bool {
-        let Some(&(mut history)) = self.scopes.histories.get(&scope) else { return false };
+        let Some(mut history) = self.scopes.get_history(scope) else { return false };
         history.draw_count += u32::from(is_draw);
         // With `scope`, a late bet is proven however many draws its hand has.
         let has_provable_bets = !context.settings.scope.is_empty();
@@ -44,7 +44,7 @@ impl DrawTable {
             && !self.has_sole_draw(scope)
         {
             history.has_overlap = true;
-            self.scopes.histories.insert(scope, history);
+            self.scopes.set_history(scope, history);
             let arrival_us = saved.exchange.arrival.latest_us;
             self.overlaps.push(Overlap { summary: summary.clone(), position, arrival_us });
             for position in self.scopes.list_positions(scope, 0).filter(|_| !has_provable_bets) {

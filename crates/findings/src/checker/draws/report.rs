@@ -38,7 +38,7 @@ impl DrawTable {
                 ))
             });
             if !details.bets.is_empty() {
-                let history = draw.scope.and_then(|scope| self.scopes.histories.get(&scope));
+                let history = draw.scope.and_then(|scope| self.scopes.get_history(scope));
                 // A proven redraw belongs to the same hand.
                 let own_count = 1 + u32::from(matches!(redraw, Some((None, _))));
                 report_late_bets(draw, history.is_some_and(|history| history.draw_count > own_count), report);

@@ -1,6 +1,6 @@
 //! The positions of each scope's draws, in the order in which they became ready.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 use wildgate_trace::RecordSummary;
 
@@ -8,6 +8,10 @@ use crate::checker::hash_value;
 
 /// In place of the time of a draw's readiness.
 const PENDING_US: u64 = u64::MAX;
+
+/// A bounded history keeps this many scopes beside those with a stored draw.
+const MAX_IDLE_HISTORY_COUNT: usize = 1 << 17;
+const FORGOTTEN_BIT_COUNT: u64 = 1 << 25;
 
 /// The records of one scope belong together, as the bets and the draw of one hand do.
 pub fn identify_scope(record: &RecordSummary) -> Option<u64> {
@@ -30,10 +34,67 @@ pub struct ScopeTable {
     /// The latest time at which each draw or one before it became ready, and its position. The times ascend, and so do
     /// the positions of the pending draws.
     draws: HashMap<u64, SmallVec<[(u64, u64); 1]>>,
-    pub histories: HashMap<u64, ScopeHistory>,
+    histories: HashMap<u64, ScopeHistory>,
+    forgotten: ForgottenScopes,
+}
+
+/// A Bloom filter. A false positive gives a scope an earlier draw, which leaves a finding suspected.
+#[derive(Default)]
+struct ForgottenScopes {
+    /// Empty until the first scope.
+    bits: Vec<u8>,
+    expired_ready_us: u64,
+}
+
+fn locate_bit(scope: u64) -> (usize, u8) {
+    ((scope % FORGOTTEN_BIT_COUNT / 8) as usize, 1 << (scope % 8))
+}
+
+impl ForgottenScopes {
+    fn add_scope(&mut self, scope: u64, history: ScopeHistory) {
+        let (index, mask) = locate_bit(scope);
+        self.bits.resize(FORGOTTEN_BIT_COUNT as usize / 8, 0);
+        self.bits[index] |= mask;
+        self.expired_ready_us = self.expired_ready_us.max(history.expired_ready_us);
+    }
+
+    fn find_history(&self, scope: u64) -> Option<ScopeHistory> {
+        let (index, mask) = locate_bit(scope);
+        let history =
+            ScopeHistory { draw_count: 1, has_overlap: false, expired_ready_us: self.expired_ready_us };
+        (self.bits.get(index)? & mask != 0).then_some(history)
+    }
 }
 
 impl ScopeTable {
+    pub fn get_history(&self, scope: u64) -> Option<ScopeHistory> {
+        self.histories.get(&scope).copied().or_else(|| self.forgotten.find_history(scope))
+    }
+
+    pub fn set_history(&mut self, scope: u64, history: ScopeHistory) {
+        self.histories.insert(scope, history);
+    }
+
+    /// Keeps the histories of `needed_scopes`, on which a finding depends.
+    pub fn limit_histories(&mut self, needed_scopes: impl Iterator<Item = u64>) {
+        if self.histories.len() <= self.draws.len() + MAX_IDLE_HISTORY_COUNT {
+            return;
+        }
+        let needed_scopes = HashSet::from_iter(needed_scopes);
+        let is_idle = |scope: &u64, history: &mut ScopeHistory| {
+            !(history.has_overlap || self.draws.contains_key(scope) || needed_scopes.contains(scope))
+        };
+        self.histories
+            .extract_if(is_idle)
+            .for_each(|(scope, history)| self.forgotten.add_scope(scope, history));
+        // Tombstones would make the table grow.
+        self.histories.shrink_to_fit();
+    }
+
+    pub fn count_histories(&self) -> usize {
+        self.histories.len()
+    }
+
     /// The draws of `scope` that may have been pending at `time_us` or later.
     pub fn list_positions(&self, scope: u64, time_us: u64) -> impl ExactSizeIterator<Item = u64> {
         let draws = self.draws.get(&scope).map_or(&[][..], |draws| draws);
@@ -47,7 +108,8 @@ impl ScopeTable {
     }
 
     pub fn add_pending_draw(&mut self, scope: u64, position: u64) {
-        self.histories.entry(scope).or_default().draw_count += 1;
+        let create_history = || self.forgotten.find_history(scope).unwrap_or_default();
+        self.histories.entry(scope).or_insert_with(create_history).draw_count += 1;
         let draws = self.draws.entry(scope).or_default();
         draws.insert(draws.partition_point(|draw| *draw < (PENDING_US, position)), (PENDING_US, position));
     }

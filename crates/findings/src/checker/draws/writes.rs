@@ -24,7 +24,7 @@ fn list_draw_scopes(exchange: &Exchange) -> impl Iterator<Item = u64> {
 impl DrawTable {
     pub fn start_attempt(&mut self, exchange: &Exchange) {
         for scope in list_draw_scopes(exchange) {
-            if self.scopes.histories.get(&scope).is_some_and(|history| history.has_overlap) {
+            if self.scopes.get_history(scope).is_some_and(|history| history.has_overlap) {
                 continue;
             }
             let write_ids = &mut self.unlocated.entry(scope).or_default().write_ids;
@@ -102,7 +102,7 @@ impl DrawTable {
     }
 
     fn check_draw_id(&mut self, (index, position, summary): WriteRecord, logger: &mut RecordLogger) {
-        let first_position = *self.first_positions.entry(hash_purpose(summary)).or_insert(position);
+        let first_position = self.ids.add_id(hash_purpose(summary), position, self.has_bounded_history);
         if first_position != position {
             let first = self.draws.get_draw(first_position).map(|draw| draw.record.clone());
             self.repeated_ids.push(RepeatedId {
@@ -120,7 +120,7 @@ impl DrawTable {
         logger: &mut RecordLogger,
         attempts: &AttemptTable,
     ) {
-        let (history, unlocated) = (self.scopes.histories.get(&scope), self.unlocated.get_mut(&scope));
+        let (history, unlocated) = (self.scopes.get_history(scope), self.unlocated.get_mut(&scope));
         if history.is_none() && unlocated.is_none() {
             return;
         }
