@@ -30,6 +30,8 @@ The rejected options were reasoned about, and not measured.
   The audit now resolves draws against the chain of one window ago, which also removed the bookkeeping of when each kept draw may go.
 - **A restart below the floor counted as a failure.** `silent` validators do not follow the chain. The first run of 100 validators failed its verdict for two of them.
 - **A size of 20 MiB at 2 MB/s** is ten seconds of log, and an audit at nice 19 on saturated cores took 1.2 s of them. The tests' writer therefore waits near the size. Real sizes have minutes of headroom.
+- **A validator with uncommitted blocks across the floor waited forever.** It counted as below the floor by its committed height, and no checkpoint may replace its higher blocks. If the quorum needed it,
+  no higher checkpoint came. The simulator found that in 3 of 400 seeds once it modelled removal. Such a validator now starts from its own log. The model's first version failed half of all seeds because its seals did not fsync.
 
 ## Measurements
 

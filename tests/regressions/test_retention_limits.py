@@ -1,14 +1,19 @@
-"""`retain` saves no key twice after a pause, and removes nothing from another network."""
+"""`retain` saves no key twice after a pause, removes nothing from another network, and survives a power loss."""
 
 import http.client
 import json
 import os
 import shutil
 import signal
+import time
 from contextlib import closing
+from functools import partial
 from urllib.parse import urlsplit
 
+import pytest
+
 from harness.conditions import require_setup, wait_until
+from harness.disks import Ext4Image
 from harness.processes import is_stopped, send_signal
 from harness.records import BET, build_bet
 
@@ -60,3 +65,37 @@ def test_backup_without_retain_keeps_its_history_if_restored_over_a_copy_with_it
     shutil.rmtree(copy.directory / "retention")
     copy.assert_launch()
     assert copy.read_values() == values
+
+
+@pytest.mark.needs("root", "mkfs.ext4")
+def test_power_loss_during_removal_loses_no_retained_record(stack, tmp_path, start_network):
+    disk = Ext4Image(stack, tmp_path / "disk.img", "128M")
+    scenario = 'data_shards = 2\nretain = "20MiB"\nretry_window = "1s"\n'
+    network = start_network(scenario, directory=disk.mount_point / "network")
+    values_by_position = {}
+
+    def has_raised_floor(previous_floor):
+        state = network.get_state()["retention"]
+        if not state["excess_cause"]:
+            value = os.urandom(24 << 10).hex()
+            values_by_position[network.retry_write([build_bet(value)]).require_body()["first_position"]] = value
+        return state["first_shard_position"] > previous_floor
+
+    # The nodes remove their files within about a second of the new floor.
+    for delay_s in (0, 0.3, 0.7, 1.5):
+        floor = network.get_state()["retention"]["first_shard_position"]
+        require_setup(wait_until(partial(has_raised_floor, floor), 180), f"the floor stays at {floor}")
+        time.sleep(delay_s)
+        disk.discard_unsynced_writes()
+        network.kill_nodes()
+        disk.remount_image()
+        network.assert_launch()
+
+        assert network.get_status()["record_count"] == len(values_by_position)
+        for position, value in values_by_position.items():
+            response = network.call_node(f"/v1/records?from={position}&limit=1")
+            if response.status == 410:
+                assert position < network.get_state()["retention"]["first_shard_position"]
+            else:
+                assert response.body["records"][0]["data"] == value, f"position {position} has changed"
+        network.assert_command("audit")

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom as _;
 use tokio::time::{Instant, sleep};
-use wildgate_consensus::{Checkpoint, CheckpointTally};
+use wildgate_consensus::{Checkpoint, CheckpointTally, LogExtent};
 use wildgate_storage::{Log, LogReader};
 use wildgate_types::{
     CheckpointId, CommittedSegment, Height, HistoryQuery, HistoryReply, Peer, Retention, ValidatorIndex,
@@ -36,26 +36,24 @@ impl JoinState {
     }
 }
 
-/// Whether the peers may have removed the block after the end of `log`.
-pub(crate) fn is_below_retention(log: &LogReader, retention: Retention) -> bool {
-    log.get_committed_height().get_next() < retention.first_height
+pub fn measure_extent(log: &LogReader, retention: Retention) -> LogExtent {
+    LogExtent {
+        committed_height: log.get_committed_height(),
+        stored_height: log.get_stored_height(),
+        first_retained_height: retention.first_height,
+    }
 }
 
-/// Whether a node that has run before should try to start from its peers' checkpoint.
-pub fn needs_checkpoint(log: &LogReader, retention: Retention) -> bool {
-    log.get_stored_height() == Height(0) || is_below_retention(log, retention)
-}
-
-/// `None` if the node should fetch the chain from genesis. If that has been removed, it waits for a checkpoint.
+/// `None` if the node should fetch the blocks after its log. If those have been removed, it waits for a checkpoint.
 pub async fn fetch_checkpoint(
     fetcher: &HistoryFetcher,
     log: &LogReader,
     retention: Retention,
 ) -> Option<JoinState> {
-    let min_height = log.get_stored_height().max(Height(retention.first_height.0.saturating_sub(1)));
+    let extent = measure_extent(log, retention);
+    let min_height = extent.get_min_checkpoint_height();
     for attempt_count in 1.. {
-        let (tally, is_required) =
-            (collect_offers(fetcher, min_height).await, retention.first_height > Height(1));
+        let tally = collect_offers(fetcher, min_height).await;
         let mut candidates = list_candidates(fetcher, &tally, min_height);
         // All that claim to have the highest one may be hostile.
         if attempt_count > 1 {
@@ -66,7 +64,7 @@ pub async fn fetch_checkpoint(
         {
             return Some(state);
         }
-        if !is_required && (!tally.has_checkpoint() || attempt_count == MAX_ATTEMPT_COUNT) {
+        if !extent.requires_checkpoint() && (!tally.has_checkpoint() || attempt_count == MAX_ATTEMPT_COUNT) {
             break;
         }
         tracing::warn!(

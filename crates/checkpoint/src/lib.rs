@@ -12,7 +12,7 @@ mod sealing;
 mod serving;
 
 pub use fetcher::HistoryFetcher;
-pub use join::{JoinState, fetch_checkpoint, needs_checkpoint};
+pub use join::{JoinState, fetch_checkpoint, measure_extent};
 pub use maintenance::{MaintainedLog, Maintenance, compute_floors};
 pub use restore::{RestoredChain, open_log};
 pub use serving::build_reply;

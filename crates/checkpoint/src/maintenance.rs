@@ -18,7 +18,7 @@ use wildgate_types::{Committee, Height, Peer, Retention};
 
 use crate::HistoryFetcher;
 use crate::boundaries::{MAX_SEGMENT_HEIGHT_COUNT, SegmentLimits};
-use crate::join::is_below_retention;
+use crate::join::measure_extent;
 use crate::sealing::{SealSchedule, seal_segments};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -80,6 +80,8 @@ impl Maintenance {
         let mut scrub_index = usize::from(rand::random::<u16>());
         let mut applied_floors = Floors::default();
         let mut delay = Duration::ZERO;
+        // A validator first commits what it had deferred, which may reach the retained height.
+        let exit_time = Instant::now() + POLL_INTERVAL;
         loop {
             // Nodes that start together would otherwise poll together, and several would seal in the same block.
             let next_delay = POLL_INTERVAL.mul_f64(0.5 + rand::random::<f64>());
@@ -88,7 +90,7 @@ impl Maintenance {
                 continue;
             };
             let (height, floors) = (reader.get_committed_height(), compute_floors(self.owner, retention));
-            if is_below_retention(&reader, retention) {
+            if Instant::now() >= exit_time && measure_extent(&reader, retention).is_below_retention() {
                 let first_height = retention.first_height;
                 return BelowRetention(format!(
                     "its log ends at height {height}, below the retained height {first_height}"

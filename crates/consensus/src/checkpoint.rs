@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wildgate_types::{Block, ChainTotals, CheckpointId, Committee, PageStore, ValidatorIndex};
+use wildgate_types::{Block, ChainTotals, CheckpointId, Committee, Height, PageStore, ValidatorIndex};
 
 use crate::chain::ChainState;
 
@@ -50,6 +50,38 @@ impl Checkpoint {
     ) -> io::Result<Self> {
         let chain = ChainState::decode_state(committee, store, &mut bytes)?;
         Ok(Self { chain, totals: ChainTotals::try_from_slice(bytes)? })
+    }
+}
+
+/// A node's log beside the oldest block that its peers keep.
+#[derive(Clone, Copy)]
+pub struct LogExtent {
+    pub committed_height: Height,
+    /// That of the highest block, committed or not.
+    pub stored_height: Height,
+    pub first_retained_height: Height,
+}
+
+impl LogExtent {
+    /// Whether the peers may have removed the block after the committed ones.
+    pub fn is_below_retention(self) -> bool {
+        self.committed_height.get_next() < self.first_retained_height
+    }
+
+    /// Whether a node that has run before should try to start from its peers' checkpoint.
+    pub fn needs_checkpoint(self) -> bool {
+        self.stored_height == Height(0) || self.is_below_retention()
+    }
+
+    /// Whether the node cannot start without one. A log whose uncommitted blocks reach the retained ones can: it commits
+    /// them when it verifies its deferred certificate. No checkpoint above those blocks need exist before it has voted.
+    pub fn requires_checkpoint(self) -> bool {
+        self.stored_height.get_next() < self.first_retained_height
+    }
+
+    /// A lower checkpoint would replace a block that may carry the lock, or be followed by removed blocks.
+    pub fn get_min_checkpoint_height(self) -> Height {
+        self.stored_height.max(Height(self.first_retained_height.0.saturating_sub(1)))
     }
 }
 

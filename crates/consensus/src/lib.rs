@@ -43,7 +43,7 @@ mod view;
 mod voter;
 
 pub use chain::{BlockError, ChainState, ProducerCursor};
-pub use checkpoint::{Checkpoint, CheckpointTally};
+pub use checkpoint::{Checkpoint, CheckpointTally, LogExtent};
 pub use collector::ShareCollector;
 pub use draft::MAX_UNCERTIFIED_COPY_COUNT;
 pub use group_commit::GroupCommit;

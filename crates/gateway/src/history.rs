@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tokio::sync::watch;
 use wildgate_checkpoint::{
-    HistoryFetcher, JoinState, RestoredChain, compute_floors, fetch_checkpoint, needs_checkpoint,
+    HistoryFetcher, JoinState, RestoredChain, compute_floors, fetch_checkpoint, measure_extent,
 };
 use wildgate_node::{NodeConfig, NodeFaults};
 use wildgate_storage::LogReader;
@@ -21,7 +21,8 @@ pub(crate) async fn restore_log(
     let open_log = || LocalLog::open(&config.data_dir, committee, config.is_launch_complete);
     let (mut log, mut chain) = open_log()?;
     if !config.is_first_start
-        && let Some(reader) = log.get_reader().filter(|reader| needs_checkpoint(reader, retention))
+        && let Some(reader) =
+            log.get_reader().filter(|reader| measure_extent(reader, retention).needs_checkpoint())
         && let Some(state) = join_network(config, committee, &reader, retention).await?
     {
         state.install_in(

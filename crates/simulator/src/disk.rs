@@ -37,6 +37,8 @@ struct Base {
 
 #[derive(Default)]
 pub(crate) struct SimulatedDisk {
+    /// No peer gets a block up to this height.
+    pub removed_height: Height,
     base: Option<Base>,
     records: Vec<LogRecord>,
     synced_count: usize,
@@ -106,8 +108,9 @@ impl SimulatedDisk {
         self.base.as_ref().map_or(Height(0), |base| base.height)
     }
 
-    pub fn has_blocks(&self) -> bool {
-        !self.blocks.is_empty()
+    /// That of the highest block, committed or not.
+    pub fn get_stored_height(&self) -> Height {
+        self.blocks.values().map(|&index| self.get_block(index).get_height()).max().unwrap_or_default()
     }
 
     pub fn get_committed_height(&self) -> Height {
@@ -138,6 +141,7 @@ impl SimulatedDisk {
     fn replace_content(&mut self, base: Option<Base>, records: Vec<LogRecord>) -> Result<(), String> {
         *self = Self {
             committed_hash: base.as_ref().map(|base| base.hash).unwrap_or_default(),
+            removed_height: self.removed_height,
             base,
             ..Self::default()
         };
@@ -167,7 +171,9 @@ impl SimulatedDisk {
             None => Checkpoint::new(committee.clone(), None),
         };
         for height in state.chain.get_height().0 + 1..=height.0 {
-            state.append_block(&self.read_block(Height(height)).expect("the block is above the base"));
+            state.append_block(
+                self.find_committed_block(Height(height)).expect("the block is above the base"),
+            );
         }
         state
     }
@@ -191,7 +197,7 @@ impl SimulatedDisk {
                 .random_range(self.base.as_ref().map_or(0, |base| base.record_count)..=self.synced_count),
             DiskFault::Wipe => 0,
         };
-        let Self { base, mut records, .. } = std::mem::take(self);
+        let (base, mut records) = (self.base.take(), std::mem::take(&mut self.records));
         records.truncate(kept_count);
         self.replace_content(base.filter(|_| fault != DiskFault::Wipe), records)
             .expect("each record was accepted after the same records before");
@@ -215,6 +221,13 @@ impl SimulatedDisk {
 
     pub fn find_block(&self, hash: &Digest) -> Option<&Block> {
         self.blocks.get(hash).map(|&index| self.get_block(index))
+    }
+
+    fn find_committed_block(&self, height: Height) -> Option<&Block> {
+        match height.to_usize().checked_sub(self.get_base_height().get_next().to_usize()) {
+            Some(offset) => self.committed.get(offset).map(|&index| self.get_block(index)),
+            None => self.base.as_ref()?.blocks.get(height.to_usize().checked_sub(1)?),
+        }
     }
 
     /// Whether the block with `hash` is fsynced, and its shards too if it has batches.
@@ -243,9 +256,6 @@ impl History for SimulatedDisk {
     }
 
     fn read_block(&self, height: Height) -> Option<Block> {
-        match height.to_usize().checked_sub(self.get_base_height().get_next().to_usize()) {
-            Some(offset) => self.committed.get(offset).map(|&index| self.get_block(index).clone()),
-            None => self.base.as_ref()?.blocks.get(height.to_usize().checked_sub(1)?).cloned(),
-        }
+        self.find_committed_block(height).filter(|_| height > self.removed_height).cloned()
     }
 }

@@ -33,7 +33,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, timeout_at};
 use wildgate_adversary::{BehaviorCounters, ResponseForger};
-use wildgate_checkpoint::{HistoryFetcher, Maintenance, fetch_checkpoint, needs_checkpoint};
+use wildgate_checkpoint::{HistoryFetcher, Maintenance, fetch_checkpoint, measure_extent};
 use wildgate_node::node_process::StorageDamage;
 use wildgate_node::{
     NodeConfig, NodeContext, NodeFaults, ThreadPriority, lower_thread_priority, start_blocking_thread,
@@ -130,7 +130,7 @@ async fn serve_as_validator(context: NodeContext) -> anyhow::Result<()> {
         wait_for_connections(&transport, &mut poller, &committee, config.is_first_start).await?;
     let history_fetcher = HistoryFetcher::new(committee.clone(), config.identity, transport.clone());
     if (!config.is_first_start || config.was_network_ready)
-        && needs_checkpoint(&restored.log, retention)
+        && measure_extent(&restored.log, retention).needs_checkpoint()
         && let fetch_state = fetch_checkpoint(&history_fetcher, &restored.log, retention)
         && let Some(state) =
             join_network(fetch_state, &history_fetcher, &transport, &mut poller, &mut early_events).await?

@@ -38,7 +38,7 @@ impl Cluster {
         forger.edit_reply(request_id, reply, read_part)
     }
 
-    fn fetch_checkpoint(&self, request_id: u64) -> Option<(Vec<u8>, CommittedSegment)> {
+    fn fetch_checkpoint(&self, request_id: u64, min_height: Height) -> Option<(Vec<u8>, CommittedSegment)> {
         let (mut tally, committee) = (CheckpointTally::default(), &self.committee);
         for (endpoint, process) in self.validators[..self.config.validator_count].iter().enumerate() {
             let build_id =
@@ -50,7 +50,7 @@ impl Cluster {
                 tally.insert_offer(process.index, ids);
             }
         }
-        let (id, holders) = tally.list_vouched(committee).pop()?;
+        let (id, holders) = tally.list_vouched(committee).pop().filter(|(id, _)| id.height >= min_height)?;
         holders.into_iter().find_map(|holder| {
             let disk = &self.validators[holder.to_usize()].disk;
             let reply = HistoryReply::CheckpointPart(disk.build_checkpoint(committee, id.height).into());
@@ -65,11 +65,14 @@ impl Cluster {
 
     /// The exchange takes no time and loses no message. Without a checkpoint, the validator syncs from genesis.
     pub(super) fn join_network(&mut self, endpoint: ProcessIndex) {
-        if self.config.segment_length.is_none() || self.validators[endpoint].disk.has_blocks() {
+        let extent = self.measure_extent(endpoint);
+        if self.config.segment_length.is_none() || !extent.needs_checkpoint() {
             return;
         }
         let request_id = self.generator.random();
-        if let Some((checkpoint, commit)) = self.fetch_checkpoint(request_id) {
+        if let Some((checkpoint, commit)) =
+            self.fetch_checkpoint(request_id, extent.get_min_checkpoint_height())
+        {
             self.record_trace(format_args!(
                 "{endpoint} joins at height {}",
                 commit.proof.get_committed_height()

@@ -76,12 +76,16 @@ impl Cluster {
         self.validators[endpoint].crash_point = point;
     }
 
-    /// Does nothing if the process is running.
+    /// Does nothing if the process is running. It stays down if it is below the retained height and gets no checkpoint.
     pub fn restart_validator(&mut self, endpoint: ProcessIndex) {
         if self.get_participant(endpoint).is_some() {
             return;
         }
         self.record_trace(format_args!("{endpoint} restarts"));
+        self.join_network(endpoint);
+        if self.measure_extent(endpoint).requires_checkpoint() {
+            return;
+        }
         self.start_validator(endpoint, false);
         self.notify_peers(Input::Connected(self.identities[endpoint]));
         for index in 0..self.producers.len() {

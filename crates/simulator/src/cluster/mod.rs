@@ -9,6 +9,7 @@ mod operators;
 mod producers;
 mod relays;
 mod requirements;
+mod retention;
 mod threads;
 mod validators;
 
@@ -150,6 +151,7 @@ pub struct Cluster {
     request_interval: Option<Duration>,
     /// The endpoint that received the last input.
     pub(crate) last_endpoint: ProcessIndex,
+    removed_height: Height,
     checkers: Checkers,
     failures: BTreeMap<Invariant, Failure>,
     statistics: Statistics,
@@ -194,6 +196,7 @@ impl Cluster {
             operators: Vec::new(),
             request_interval: Some(config.tuning.block_interval),
             last_endpoint: 0,
+            removed_height: Height(0),
             checkers: Checkers::default(),
             failures: BTreeMap::new(),
             statistics: Statistics::default(),

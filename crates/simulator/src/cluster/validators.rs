@@ -74,9 +74,6 @@ fn is_view_change_message(message: &Message) -> bool {
 
 impl Cluster {
     pub(super) fn start_validator(&mut self, endpoint: ProcessIndex, is_first_start: bool) {
-        if !is_first_start {
-            self.join_network(endpoint);
-        }
         let chain = self.restore_chain(endpoint);
         let process = &mut self.validators[endpoint];
         let producers = (0..self.config.producer_count as u16).map(ProducerId);

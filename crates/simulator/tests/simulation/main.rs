@@ -9,6 +9,7 @@ mod pacemaker;
 mod peer_input;
 mod random_forgeries;
 mod recovery;
+mod retention;
 mod safety;
 mod seeds;
 mod signature_checks;
