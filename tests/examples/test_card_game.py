@@ -53,13 +53,11 @@ def test_app_hostile_fails_only_the_defective_games(tmp_path: Path, name: str, s
     ("scenario", "arguments"),
     [("healthy", ["card_game", "--defect=no_key"]), ("app-suite", ["card_game"]), ("app-suite", ["hole_cards"])],
 )
-def test_tutorial_passes_without_its_defect_or_without_faults(
-    tmp_path: Path, scenario: str, arguments: list[str]
-) -> None:
+def test_game_passes_without_its_defect_or_without_faults(tmp_path: Path, scenario: str, arguments: list[str]) -> None:
     assert run_game(tmp_path, scenario, 1, *arguments) == PASSED
 
 
-def test_app_suite_exposes_the_defect_of_the_tutorial(tmp_path: Path) -> None:
+def test_app_suite_exposes_a_retry_without_a_key(tmp_path: Path) -> None:
     result = run_game(tmp_path, "app-suite", 1, "card_game", "--defect=no_key")
     assert (result.exit_code, result.finding_names) == (1, {"duplicate_write"})
     assert "the settled stakes" in result.failures["test_hand_is_settled_fairly"]
