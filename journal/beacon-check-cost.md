@@ -38,3 +38,16 @@ multiplication needs no reduction of its sums, and a product ends with one addit
 | The p99 of the two windows of 4 s after it (ms) | 1,117, 1,265 | 350, 462 |
 
 Both runs had one more window above 0.7 s, in which a round met an epoch's end and its checks of certificates.
+
+## Checks that ran twice
+
+A trace showed the idle threads with 13% of a core that had no idle time. Each check is a new thread, which the scheduler starts without any lag, and a check is shorter than a time slice. So `SCHED_IDLE`
+hardly delayed it. The thread now yields first, and the voting thread cancels a check that it has made itself.
+
+| `game` without faults on one core, side by side; both sides cancel | Without the yield | With it |
+|---|---|---|
+| 20,000 records/s at an interval of 60 ms, 72 to 79% busy: p99 of three seeds (ms) | 198, 271, 286 | 199, 166, 285 |
+| 30,000 records/s at 35 ms with an outage of 12 s, 91 to 95% busy: p99 of two seeds (ms) | 458, 656 | 306, 512 |
+| The idle threads' CPU time in those runs; the voting threads' checks (ms) | 742, 702; 440, 312 | 437, 521; 451, 349 |
+
+So it matters only on a saturated core. In the first row, with one leader throughout, most windows of 2 s have a p99 of 154 to 172 ms with the yield, although two of three have a round.

@@ -153,3 +153,6 @@ The mesh still comes before the timers, so nothing moves under the load. Gateway
 |---|---|---|
 | 4 cores, seeds 1 to 5 | 0.94, 0.82, 0.83, 0.82, 0.82 | 0.67, 0.60, 0.62, 0.74, 0.63 |
 | One core, seeds 1 to 3 | 2.45, 2.21, 2.48 | 1.88, 1.60, 1.75 |
+
+Configuring each node as soon as it is spawned was tried a third time, since three cores idle for the first 0.1 s. It is now clearly worse: a median of 0.60 s against 0.52 s in twelve pairs on 4 cores, and
+2.07 to 2.71 s against 1.52 to 1.74 s on one. The guess is that the early validators then handle each handshake in a wake-up of its own, and delay the start of the rest.

@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use wildgate_beacon::AttestationPool;
 use wildgate_types::{
-    Block, BlsSignature, Committee, Digest, History, Message, Peer, ProducerId, Proposal, SyncInfo,
-    ValidatorIndex, View, VotingState,
+    BeaconEntry, Block, BlsSignature, Committee, Digest, History, Message, Peer, ProducerId, Proposal,
+    SyncInfo, ValidatorIndex, View, VotingState,
 };
 
 use crate::batch_pool::BatchPool;
@@ -30,7 +30,7 @@ use crate::misconduct::MisconductReporter;
 use crate::pacemaker::Pacemaker;
 use crate::proposal_delays::ProposalDelays;
 use crate::proposer::Proposer;
-use crate::round_checks::RoundChecks;
+use crate::round_checks::{RoundChecks, is_entry_unverified};
 use crate::safety::Safety;
 use crate::schedule::Schedule;
 use crate::serving::ProgressPublisher;
@@ -237,6 +237,11 @@ impl Replica {
 
     pub fn get_phase(&self) -> Phase {
         self.startup.get_phase()
+    }
+
+    /// Whether a check of `entry` from `Output::entry_checks` is still of use.
+    pub fn is_entry_unverified(&self, entry: &BeaconEntry) -> bool {
+        is_entry_unverified(self.get_chain().get_ledger(), &self.pools.attestations, entry)
     }
 
     /// Whether the chain has every block that was confirmed before this start. No read is answered until then.

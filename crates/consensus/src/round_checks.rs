@@ -98,6 +98,15 @@ fn find_newest_round(context: &Context, ledger: &BeaconLedger, pool: &Attestatio
     pool.find_newest_round(ledger, ledger.get_policy().get_last_proposable_round(context.unix_ms))
 }
 
+/// Whether a vote for a block with `entry` would need a check.
+pub(crate) fn is_entry_unverified(
+    ledger: &BeaconLedger,
+    pool: &AttestationPool,
+    entry: &BeaconEntry,
+) -> bool {
+    !ledger.contains_round(entry.round) && !pool.is_entry_verified(entry)
+}
+
 impl RoundChecks {
     pub fn record_block(&mut self, context: &Context, block: &Block) {
         if block.count_records() > 0 && !RoundPolicy::new(&context.committee).is_draw_urgent() {
@@ -164,20 +173,20 @@ impl RoundChecks {
         pool: &mut AttestationPool,
         effects: &mut Effects,
     ) {
-        let is_unverified = |pool: &AttestationPool, entry: &BeaconEntry| {
-            !ledger.contains_round(entry.round) && !pool.is_entry_verified(entry)
-        };
         self.previews.retain(|&producer, (times, entries)| {
             if let Some(step) = times.take_due_step(context.now) {
-                let unverified: Vec<_> =
-                    entries.iter().copied().filter(|entry| is_unverified(pool, entry)).collect();
+                let unverified: Vec<_> = entries
+                    .iter()
+                    .copied()
+                    .filter(|entry| is_entry_unverified(ledger, pool, entry))
+                    .collect();
                 match step {
                     _ if unverified.is_empty() => {}
                     CheckStep::Start => effects.output.entry_checks.push(unverified),
                     CheckStep::Fallback => pool.verify_preview(context.now, &unverified),
                 }
             }
-            if entries.iter().any(|entry| is_unverified(pool, entry)) {
+            if entries.iter().any(|entry| is_entry_unverified(ledger, pool, entry)) {
                 return times.fallback_time.is_some();
             }
             if let Some(&BeaconEntry { round, .. }) = entries.first() {

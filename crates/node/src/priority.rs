@@ -69,6 +69,8 @@ pub(crate) fn disable_wakeup_preemption() {
 /// Makes the calling thread yield its core to any other that wakes, which no nice value does. It cannot be undone.
 pub fn use_idle_time_only() {
     set_scheduling_policy(libc::SCHED_IDLE);
+    // A new thread would otherwise keep the core for its first time slice, which is longer than most of its work.
+    thread::yield_now();
 }
 
 #[allow(unsafe_code, reason = "no safe wrapper offers sched_setscheduler")]

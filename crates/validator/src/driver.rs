@@ -363,6 +363,7 @@ impl Driver {
         for entries in entry_checks {
             self.entry_checks.start_check(self.validator.clone(), entries);
         }
+        self.entry_checks.cancel_checks(|entry| self.participant.is_entry_unverified(entry));
         if !records.is_empty() {
             let append_records =
                 if self.group_commit.is_pending() { Log::append_before_fsync } else { Log::append };
