@@ -12,7 +12,10 @@ use tokio::sync::{oneshot, watch};
 use wildgate_node::heap::trim_heap;
 use wildgate_node::node_process::BelowRetention;
 use wildgate_node::progress::report_progress;
-use wildgate_node::{NodeConfig, NodeFaults, ThreadPriority, lower_thread_priority};
+use wildgate_node::{
+    HOUSEKEEPING_INTERVAL, NodeConfig, NodeFaults, ThreadPriority, lower_thread_priority,
+    wait_for_housekeeping,
+};
 use wildgate_storage::{Floors, LogReader, Rotation, SharedLog};
 use wildgate_types::{Committee, Height, Peer, Retention};
 
@@ -21,7 +24,6 @@ use crate::boundaries::{MAX_SEGMENT_HEIGHT_COUNT, SegmentLimits};
 use crate::join::measure_extent;
 use crate::sealing::{SealSchedule, seal_segments};
 
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_secs(4);
 /// The rate at which all nodes together read full segments again.
 const SCRUB_BYTES_PER_S: f64 = 8e6;
@@ -74,18 +76,19 @@ impl Maintenance {
         let validator_count = self.limits.committee.get_validator_count();
         let mut schedule = SealSchedule::new(self.owner, validator_count, Instant::now());
         let scrub_interval = Duration::from_secs_f64(self.limits.segment_bytes as f64 / SCRUB_BYTES_PER_S);
-        let scrubbed_count = POLL_INTERVAL.div_duration_f64(scrub_interval).ceil() as usize;
+        let scrubbed_count = HOUSEKEEPING_INTERVAL.div_duration_f64(scrub_interval).ceil() as usize;
         // Both start at random, so that nodes do not scrub together, and a node that often restarts covers its log.
         let mut scrub_time = Instant::now() + scrub_interval.mul_f64(rand::random());
         let mut scrub_index = usize::from(rand::random::<u16>());
         let mut applied_floors = Floors::default();
-        let mut delay = Duration::ZERO;
+        let mut delay = Some(Duration::ZERO);
         // A validator first commits what it had deferred, which may reach the retained height.
-        let exit_time = Instant::now() + POLL_INTERVAL;
+        let exit_time = Instant::now() + HOUSEKEEPING_INTERVAL;
         loop {
-            // Nodes that start together would otherwise poll together, and several would seal in the same block.
-            let next_delay = POLL_INTERVAL.mul_f64(0.5 + rand::random::<f64>());
-            tokio::time::sleep(std::mem::replace(&mut delay, next_delay)).await;
+            match delay.take() {
+                Some(delay) => tokio::time::sleep(delay).await,
+                None => wait_for_housekeeping().await,
+            }
             let (Some(reader), retention) = (log.get_reader(), self.faults.borrow().retention) else {
                 continue;
             };
@@ -116,7 +119,7 @@ impl Maintenance {
                         .await
                         .context("cannot restore old blocks")?;
                     log.request_repair();
-                    delay = Duration::ZERO;
+                    delay = Some(Duration::ZERO);
                 } else if Instant::now() >= scrub_time {
                     let indexes = scrub_index..scrub_index + scrubbed_count;
                     (scrub_time, scrub_index) = (Instant::now() + scrub_interval, indexes.end);
@@ -126,7 +129,7 @@ impl Maintenance {
             };
             if let Err(error) = run_steps.await {
                 tracing::warn!("{error:#}");
-                delay = RETRY_DELAY;
+                delay = Some(RETRY_DELAY);
             }
         }
     }

@@ -9,6 +9,7 @@ pub mod directive_barrier;
 pub mod disk_space;
 pub mod heap;
 mod host_resolver;
+mod housekeeping;
 mod http_client;
 pub mod node_process;
 pub mod owner_file;
@@ -39,6 +40,7 @@ use wildgate_types::{
 };
 
 pub use host_resolver::resolve_host;
+pub use housekeeping::{HOUSEKEEPING_INTERVAL, wait_for_housekeeping};
 pub use http_client::build_http_client;
 pub use node_process::{NODE_COMMAND, run_node};
 pub use priority::{

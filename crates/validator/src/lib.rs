@@ -37,6 +37,7 @@ use wildgate_checkpoint::{HistoryFetcher, Maintenance, fetch_checkpoint, measure
 use wildgate_node::node_process::StorageDamage;
 use wildgate_node::{
     NodeConfig, NodeContext, NodeFaults, ThreadPriority, lower_thread_priority, start_blocking_thread,
+    wait_for_housekeeping,
 };
 use wildgate_server::ChainIndex;
 use wildgate_shards::{CopyFetcher, LocalShards, OwnShardFetcher, ShardFetcher};
@@ -219,9 +220,8 @@ fn spawn_driver_thread()
 
 /// A vote in a deleted or damaged log would not survive a restart.
 async fn wait_for_damage(reader: LogReader) -> StorageDamage {
-    const CHECK_INTERVAL: Duration = Duration::from_secs(1);
     loop {
-        tokio::time::sleep(CHECK_INTERVAL).await;
+        wait_for_housekeeping().await;
         if let Some(damage) = reader.find_new_damage() {
             return StorageDamage(damage.to_string());
         }
