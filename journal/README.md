@@ -39,7 +39,8 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [distant-sites-and-large-meshes](distant-sites-and-large-meshes.md): A standby leader against slow start, keepalive probes of a mesh, and the restart after a power loss; one-core leaders of 1,000 validators
 - [batch-pacing](batch-pacing.md): When the producer seals a batch
 - [leader-change-cost](leader-change-cost.md): Shorter failed turns, and changes of leader under overload, on slow disks and on full uplinks
-- [staggered-checks](staggered-checks.md): Commit checks at different times, and the end of an epoch; reverted
+- [staggered-checks](staggered-checks.md): Commit checks at different times, and the end of an epoch
+- [postponed-checks](postponed-checks.md): Forged certificates no longer stall all validators at once
 
 ## The cost of a block
 
@@ -55,7 +56,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [allocator](allocator.md): The allocator and the release profile
 - [peer-connections](peer-connections.md): Connecting 4,950 pairs of validators cheaply
 - [peer-rate-limits](peer-rate-limits.md): Bounding what one peer can cost a node
-- [learners](learners.md): Asking only a quorum and a margin for votes; reverted
+- [learners](learners.md): Asking only a quorum and a margin for votes
 - [block-interval](block-interval.md): The default interval for 1, 2 and 4 cores
 - [game-traffic](game-traffic.md): Why game traffic was slow: draws on hot keys
 - [many-networks](many-networks.md): 32 networks on 32 cores: sessions and the disk

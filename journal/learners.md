@@ -1,7 +1,5 @@
 # Asking only a quorum and a margin for votes
 
-**Not in the product.** It was built in `fcf9a45b`, and is reverted until [one test passes](block-interval.md#decision).
-
 ## Problem
 
 A follower's block is a wake-up, a direct write, an fsync, a signature and a send, with cold caches. On 4 cores with game traffic on a disk, the voting threads' time was 40% kernel, 7% signing,
@@ -20,6 +18,8 @@ A follower's block is a wake-up, a direct write, an fsync, a signature and a sen
 
 - **The fallback came after twice the previous block's voting time.** Five hostile voters could then double each block's time without ever causing one. It now follows the turn's first three blocks, which all validators vote on.
 - **A late voter counted as faulty until its vote arrived.** That vote restored it, so the same five could cause every fallback. Lateness now counts for the whole turn.
+- **Only a fallback made a voter late.** `slow_leader` votes half an interval late, just within the fallback's time. With 22 such voters among the 70, a simulated round took 20 ms instead of 7, the pacer stretched the
+  interval to 51 ms, and an honest leader was deposed. A vote is now late after 1.75 times the median vote's time, which hostile voters cannot raise.
 - **Hostile leaders had learners.** Bundles bypassed the code that edits or drops their proposals, and a scripted attack no longer took place. They now send to all, so their turns gain nothing.
 - **Signers were remembered for 64 blocks.** A learner would be unproven after one turn, and the voters would never change. It is now 200 blocks in networks with learners, and one unproven validator votes in each block.
 
@@ -53,10 +53,11 @@ A block still costs about twice the floor's 14 to 18 ms. The idle network and it
 ## Review
 
 A second reader found no fault in safety or liveness, here or in the [staggered checks](staggered-checks.md). The default seeds have 4 to 10 validators and so no learners. With learners forced on,
-all invariants held in 13,000 such seeds and 1,500 at 19 validators, and as built in 260 at 52. Before the two changes return:
+all invariants held in 13,000 such seeds and 1,500 at 19 validators, and as built in 260 at 52. Two in five random seeds now force learners on, which found a panic at 4 validators.
 
-- Make the threshold of 50 validators a setting of the simulator.
-- The check of durability counts a block that was merely sent in a bundle, so a learner that drops its shards passes `arbitrary_messages_break_no_invariant`. It must count stored blocks.
-- In `forged_chain.rs`, learners lack the forged chain's parent, so only 68 of 99 validators defer it. With all of them the stall is 0.71 s instead of 0.61 s.
-- A higher certificate with a forged parent can displace the commit's own in a producer's sync info, and a learner in an older view drops bundles. Both then wait for the slow path.
-- A healed validator leads without learners until it restarts. The argument for durability must also cover a learned parent, which the child's vote fsyncs.
+The review's other findings are fixed:
+
+- The check of durability counted a block that was merely sent in a bundle. A vote on an invalid certificate now needs its parent's shards on the voter's disk.
+- In `forged_chain.rs`, only 68 of 99 validators deferred the forged chain. Its leader now has no learners.
+- A higher certificate with a forged parent could displace the commit's own in a producer's sync info, and a learner in an older view dropped bundles.
+- A healed validator led without learners until it restarted.

@@ -1,7 +1,5 @@
 # Staggering the voters' commit checks
 
-**Not in the product.** It was built in `d9ed04ff`, and is reverted until [one test passes](block-interval.md#decision).
-
 ## Problem
 
 All voters ran their pairing checks in the same block: once for the certificate of an epoch's last height, once for the next one, and again when the no-commit

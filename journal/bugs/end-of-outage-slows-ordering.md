@@ -22,4 +22,6 @@ honest leaders miss their deadlines. In some seeds the outage also changes the s
 
 The last change was dropped: as many seeds failed as without it, and the median beside a busy neighbor rose to 2.7 s.
 
-**Tests:** `the_end_of_a_short_outage_keeps_the_p99_ratio_for_the_worst_seed`, which is expected to fail.
+**Since [learners](../learners.md):** The 79% case leaves more idle time, and the search for a failing seed was stopped without a result. The case of a busy neighbor is unchanged.
+
+**Tests:** `the_draws_of_a_short_outage_do_not_wait_for_idle_time`, with 8 seeds.

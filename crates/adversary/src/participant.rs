@@ -80,6 +80,7 @@ impl Participant {
         if !hostility.behaviors.is_empty() {
             self.mark_key_shared();
         }
+        self.replica.allow_learners(hostility.behaviors.is_empty());
         self.stages.retain(|behavior, _| hostility.behaviors.contains(behavior));
         for &behavior in &hostility.behaviors {
             self.stages
@@ -98,6 +99,16 @@ impl Participant {
     /// See [`Replica::record_fsync`].
     pub fn record_fsync(&mut self, end_time: Duration, duration: Duration) {
         self.replica.record_fsync(end_time, duration);
+    }
+
+    /// Call before any code edits or drops this validator's proposals, since bundles would bypass it.
+    pub fn disable_learners(&mut self) {
+        self.replica.allow_learners(false);
+    }
+
+    /// See [`Replica::set_min_learner_network_size`].
+    pub fn set_min_learner_network_size(&mut self, validator_count: usize) {
+        self.replica.set_min_learner_network_size(validator_count);
     }
 
     pub fn has_behavior(&self, behavior: Behavior) -> bool {

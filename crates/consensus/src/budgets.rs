@@ -14,7 +14,7 @@ use crate::interface::Violation;
 /// A peer that violated the protocol is ignored this long.
 const MUTE_DURATION: Duration = Duration::from_secs(1);
 /// A validator that sent an invalid certificate causes no check for this long, except in a view that it leads.
-const CHECK_SUSPENSION: Duration = Duration::from_secs(60);
+pub(crate) const CHECK_SUSPENSION: Duration = Duration::from_secs(60);
 /// Between the checks that any validators' status requests cause.
 const STATUS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -65,7 +65,7 @@ impl Budgets {
     pub fn record_violation(&mut self, now: Duration, peer: Peer, violation: &Violation) {
         let budget = self.peers.entry(peer).or_default();
         budget.mute_end_time = now + MUTE_DURATION;
-        if matches!(violation, Violation::Certificate(_) | Violation::Segment(_)) {
+        if violation.is_forgery() {
             budget.check_resume_time = now + CHECK_SUSPENSION;
         }
     }

@@ -83,6 +83,11 @@ impl Certificates {
         result.map_err(|refusal| effects.report_event(Event::RefusedVote(refusal))).ok()
     }
 
+    /// See `Safety::record_vote`. After a refusal, the block's certificate cannot be deferred.
+    pub fn record_unsigned_vote(&mut self, data: VoteData, parent_rank: Rank) {
+        _ = self.safety.record_vote(data, parent_rank);
+    }
+
     pub fn sign_timeout(&mut self, view: View, effects: &mut Effects) -> Volatile<BlsSignature> {
         self.safety.sign_timeout(view, effects)
     }
@@ -152,15 +157,18 @@ impl Certificates {
         vote.get_proven_view(self.committee.get_parameters().epoch_length)
     }
 
-    /// Whether a certificate for `vote` ends an epoch whose last height this validator has not committed.
+    /// Whether a certificate for `vote` ends an epoch whose last height this validator has not committed, provided that
+    /// the certificate in its block is valid too.
     pub fn ends_epoch(&self, vote: &VoteData) -> bool {
         self.get_view_proven_by(vote) > vote.rank.view.max(self.get_committed_view())
     }
 
-    /// Whether a peer that holds a certificate for `vote` has blocks or a commit that this validator needs.
+    /// Whether a peer that holds a certificate for `vote` has blocks that this validator needs. With the block, it can
+    /// tell by itself whether the certificate commits.
     pub fn is_ahead(&self, vote: &VoteData) -> bool {
-        self.ends_epoch(vote)
-            || (vote.rank > self.get_highest().vote.rank && !self.contains_block(&vote.block))
+        let known_rank =
+            if self.ends_epoch(vote) { self.get_commit_rank() } else { self.get_highest().vote.rank };
+        vote.rank > known_rank && !self.contains_block(&vote.block)
     }
 
     /// Whether blocks are missing that honest validators are known to hold: those that determine the leaders
@@ -182,7 +190,10 @@ impl Certificates {
     /// The certificates that prove this validator's committed height and `view`, which is its current one.
     pub fn build_sync_info(&self, view: View) -> SyncInfo {
         let highest_certificate = self.get_highest().clone();
-        let is_commit_implied = highest_certificate.vote.get_committed_height().is_some();
+        // The highest certificate's block may carry a forged certificate, so only the commit's own proves a new epoch.
+        let is_commit_implied = highest_certificate.vote.get_committed_height().is_some()
+            && (self.get_committed_view() <= highest_certificate.vote.rank.view
+                || self.get_commit_rank() == highest_certificate.vote.rank);
         SyncInfo {
             highest_certificate,
             commit_certificate: if is_commit_implied { None } else { self.commit_certificate.clone() },
@@ -236,6 +247,10 @@ impl Certificates {
         let is_verified = certificate == self.get_highest() || self.target.as_deref() == Some(certificate);
         let certificate = if is_verified {
             Verified::assume_verified(certificate.clone())
+        } else if self.ends_epoch(&certificate.vote)
+            && let Some(certificate) = self.verify_with_parent(certificate)
+        {
+            certificate
         } else {
             certificate.verify_quorum(&self.committee)?
         };

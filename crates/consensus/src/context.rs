@@ -25,11 +25,20 @@ pub(crate) struct Context {
     pub schedule: Schedule,
     /// The validators that are known to be unreachable.
     pub disconnected: BTreeSet<ValidatorIndex>,
+    /// See `Replica::allow_learners`.
+    pub allows_learners: bool,
+    /// The fewest validators among which a leader selects learners.
+    pub min_learner_network_size: usize,
 }
 
 impl Context {
     pub fn is_leader(&self) -> bool {
         self.leader == self.index
+    }
+
+    pub fn is_current_or_next_leader(&self, validator: ValidatorIndex) -> bool {
+        validator == self.leader
+            || validator == self.schedule.get_leader(self.view.get_next_attempt().attempt)
     }
 
     /// All validators, starting with the leader of the next attempt.

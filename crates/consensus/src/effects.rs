@@ -22,6 +22,10 @@ impl<T> Volatile<T> {
         Volatile(convert(self.0))
     }
 
+    pub fn collect_values(values: impl Iterator<Item = Self>) -> Volatile<Vec<T>> {
+        Volatile(values.map(|value| value.0).collect())
+    }
+
     /// For this validator's own collector.
     pub fn get_local(&self) -> &T {
         &self.0

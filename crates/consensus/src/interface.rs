@@ -190,3 +190,10 @@ pub enum Violation {
     #[error("a {0} message is not expected from this peer")]
     UnexpectedMessage(&'static str),
 }
+
+impl Violation {
+    /// Whether the message had an invalid certificate.
+    pub(crate) fn is_forgery(&self) -> bool {
+        matches!(self, Self::Certificate(_) | Self::Segment(_))
+    }
+}

@@ -8,6 +8,8 @@ use wildgate_types::{
 };
 
 use crate::chain::{BlockError, ChainState};
+use crate::commit_checks::count_spread_blocks;
+use crate::schedule::get_epoch_start;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LightClientError {
@@ -64,8 +66,12 @@ impl LightClient {
         }
     }
 
-    pub fn has_outgoing_leader(&self) -> bool {
+    /// Whether an outgoing leader is in its last few blocks.
+    pub fn is_handover_near(&self) -> bool {
+        let committee = self.chain.get_committee();
+        let epoch_start = get_epoch_start(committee.get_parameters(), self.view.epoch);
         self.outgoing.is_some()
+            && self.chain.get_height().0 + 1 >= epoch_start.0 + count_spread_blocks(committee)
     }
 
     pub fn get_sync_info(&self) -> &SyncInfo {
@@ -98,7 +104,13 @@ impl LightClient {
         }
         segment.verify_with_known(self.chain.get_committee(), Some(&self.sync_info.highest_certificate))?;
         new_blocks.iter().try_for_each(|block| self.apply_trusted_block(block))?;
-        self.apply_certificate(&segment.proof.certificate);
+        let certificate = &segment.proof.certificate;
+        self.apply_certificate(certificate);
+        // A higher certificate's block may carry a forged one, so only the commit's own proves a new epoch.
+        let highest_rank = self.sync_info.highest_certificate.vote.rank;
+        let is_needed = highest_rank > certificate.vote.rank
+            && self.get_proven_view(&certificate.vote) > highest_rank.view;
+        self.sync_info.commit_certificate = is_needed.then(|| certificate.clone());
         Ok(new_blocks)
     }
 
@@ -119,7 +131,7 @@ impl LightClient {
             self.apply_timeout_certificate(certificate.verify_quorum(self.chain.get_committee())?);
         }
         for certificate in sync_info.list_certificates() {
-            if certificate.vote.get_proven_view(self.get_epoch_length()) > self.view {
+            if self.get_proven_view(&certificate.vote) > self.view {
                 certificate.verify_quorum(self.chain.get_committee())?;
                 self.apply_certificate(certificate);
             }
@@ -138,8 +150,7 @@ impl LightClient {
 
     /// `certificate` must be verified.
     fn apply_certificate(&mut self, certificate: &QuorumCertificate) {
-        let epoch_length = self.get_epoch_length();
-        let get_order = |vote: &VoteData| (vote.get_proven_view(epoch_length), vote.rank);
+        let get_order = |vote: &VoteData| (self.get_proven_view(vote), vote.rank);
         let (view, _) = get_order(&certificate.vote);
         if get_order(&certificate.vote) > get_order(&self.sync_info.highest_certificate.vote) {
             self.sync_info.highest_certificate = certificate.clone();
@@ -148,8 +159,10 @@ impl LightClient {
         self.raise_view(view);
     }
 
-    fn get_epoch_length(&self) -> u32 {
-        self.chain.get_committee().get_parameters().epoch_length
+    /// A certificate alone does not show that its epoch has ended, since its block may carry a forged one.
+    fn get_proven_view(&self, vote: &VoteData) -> View {
+        let view = vote.get_proven_view(self.chain.get_committee().get_parameters().epoch_length);
+        if self.chain.has_schedule(view.epoch) { view } else { vote.rank.view }
     }
 
     fn raise_view(&mut self, view: View) {

@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use wildgate_types::{
-    Block, Message, Proposal, QuorumCertificate, ShardSet, TimeoutCertificate, ValidatorIndex, Verified,
-    Vote, VoteData, compute_transfer_time,
+    Message, QuorumCertificate, ValidatorIndex, Verified, Vote, VoteData, compute_transfer_time,
 };
 
 use crate::collector::ShareCollector;
 use crate::context::Context;
 use crate::draft::MAX_UNCERTIFIED_COPY_COUNT;
-use crate::effects::{Effects, Volatile};
+use crate::effects::Effects;
+use crate::learners::Learners;
+use crate::signed_proposal::SignedProposal;
 use crate::timers::Timer;
 use crate::timing::{BURST_BLOCK_COUNT, RETRANSMISSION_INTERVAL};
 
@@ -28,10 +29,7 @@ const PRIORITY_FOLLOWER_COUNT: usize = 3;
 const FOLLOWER_ROTATION_FRACTION: f64 = 0.382;
 
 pub(crate) struct OpenProposal {
-    block: Block,
-    shards: Vec<ShardSet>,
-    timeout_certificate: Option<TimeoutCertificate>,
-    own_vote: Volatile<Vote>,
+    pub proposal: SignedProposal,
     pub collector: ShareCollector,
     /// Each validator's first vote at this rank, to prove a second one.
     first_votes: BTreeMap<ValidatorIndex, Vote>,
@@ -41,21 +39,12 @@ pub(crate) struct OpenProposal {
 }
 
 impl OpenProposal {
-    pub fn new(
-        context: &Context,
-        block: Block,
-        shards: Vec<ShardSet>,
-        timeout_certificate: Option<TimeoutCertificate>,
-        own_vote: Volatile<Vote>,
-    ) -> Self {
-        let Vote { data, signature } = own_vote.get_local();
+    pub fn new(context: &Context, proposal: SignedProposal) -> Self {
+        let Vote { data, signature } = proposal.own_vote.get_local();
         let mut collector = ShareCollector::new(data.hash_message(&context.committee));
         collector.insert_share(context.index, *signature);
         Self {
-            block,
-            shards,
-            timeout_certificate,
-            own_vote,
+            proposal,
             collector,
             first_votes: BTreeMap::new(),
             refusers: BTreeSet::new(),
@@ -65,11 +54,11 @@ impl OpenProposal {
     }
 
     pub fn get_vote_data(&self) -> &VoteData {
-        &self.own_vote.get_local().data
+        &self.proposal.own_vote.get_local().data
     }
 
     pub fn get_parent_certificate(&self) -> &QuorumCertificate {
-        &self.block.parent_certificate
+        &self.proposal.block.parent_certificate
     }
 
     /// Returns `sender`'s first vote at this rank, if `vote` conflicts with it.
@@ -80,7 +69,7 @@ impl OpenProposal {
 
     /// Lets one validator per block prove its shares valid. A view's first blocks are too urgent for that check.
     pub fn probe_reserve(&mut self, context: &Context) {
-        if self.block.rank.step > BURST_BLOCK_COUNT && !self.has_probed {
+        if self.proposal.block.rank.step > BURST_BLOCK_COUNT && !self.has_probed {
             self.has_probed = self.collector.probe_reserve(&context.committee);
         }
     }
@@ -110,7 +99,7 @@ impl OpenProposal {
     /// When a quorum of votes should have arrived.
     fn get_late_time(&self, context: &Context) -> Duration {
         let is_first_block = self.get_parent_certificate().vote.rank.view < context.view;
-        let attempt_count = if is_first_block { self.block.rank.step } else { 1 };
+        let attempt_count = if is_first_block { self.proposal.block.rank.step } else { 1 };
         self.start_time + context.timing.get_grace_period() * REFUSAL_FACTOR * attempt_count
     }
 
@@ -120,18 +109,18 @@ impl OpenProposal {
         if highest.rank <= self.get_parent_certificate().vote.rank {
             return false;
         }
-        highest.rank >= self.block.rank
+        highest.rank >= self.proposal.block.rank
             || self.refusers.len() > context.committee.get_fault_limit()
             || effects.timers.poll_timer(Timer::Refusal, self.get_late_time(context))
     }
 
-    /// Sends the proposal to each validator whose vote is missing, the next leaders first.
-    pub fn broadcast_proposal(&self, context: &Context, effects: &mut Effects) {
-        let transfer_time = compute_transfer_time(self.block.sum_weighted_sizes(&context.committee));
+    /// Sends the proposal to each voter whose vote is missing, the next leaders first.
+    pub fn broadcast_proposal(&self, context: &Context, learners: &Learners, effects: &mut Effects) {
+        let transfer_time = compute_transfer_time(self.proposal.block.sum_weighted_sizes(&context.committee));
         let resend_time =
             self.find_early_resend_time(context).unwrap_or(context.now + RETRANSMISSION_INTERVAL);
         effects.timers.set_timer(Timer::ProposalResend, resend_time + transfer_time);
-        for follower in self.list_followers(context) {
+        for follower in self.list_followers(context, learners) {
             self.send_proposal(follower, effects);
         }
     }
@@ -139,7 +128,9 @@ impl OpenProposal {
     /// Lost votes do not lengthen turns, so the count of early copies grows instead, with the logarithm of the failed views.
     /// With a fixed count, the loss of that many copies would stop commits.
     fn find_early_resend_time(&self, context: &Context) -> Option<Duration> {
-        if self.get_parent_certificate().vote.rank.view >= context.view || !self.block.batches.is_empty() {
+        if self.get_parent_certificate().vote.rank.view >= context.view
+            || !self.proposal.block.batches.is_empty()
+        {
             return None;
         }
         let copy_count = context.view.attempt.checked_ilog(MAX_UNCERTIFIED_COPY_COUNT)?;
@@ -149,11 +140,12 @@ impl OpenProposal {
     }
 
     /// The order rotates, so that every honest validator signs some certificates; see `SignerHistory`.
-    fn list_followers(&self, context: &Context) -> Vec<ValidatorIndex> {
+    fn list_followers(&self, context: &Context, learners: &Learners) -> Vec<ValidatorIndex> {
         let mut followers = context.list_successors();
         followers.pop();
-        let others = &mut followers[PRIORITY_FOLLOWER_COUNT..];
-        let fraction = (f64::from(self.block.rank.step - 1) * FOLLOWER_ROTATION_FRACTION).fract();
+        followers.retain(|&follower| !learners.is_learner(follower));
+        let others = followers.get_mut(PRIORITY_FOLLOWER_COUNT..).unwrap_or_default();
+        let fraction = (f64::from(self.proposal.block.rank.step - 1) * FOLLOWER_ROTATION_FRACTION).fract();
         others.rotate_left((fraction * others.len() as f64) as usize);
         followers
     }
@@ -163,14 +155,7 @@ impl OpenProposal {
         if self.collector.has_share(recipient) {
             return;
         }
-        let message = self.own_vote.map(|vote| {
-            Message::Proposal(Proposal {
-                block: self.block.clone(),
-                shards: self.shards.iter().map(|set| set.build_shard(recipient)).collect(),
-                signature: vote.signature,
-                timeout_certificate: self.timeout_certificate.clone(),
-            })
-        });
+        let message = self.proposal.build_proposal(recipient).map(Message::Proposal);
         effects.send_after_fsync([recipient], message);
     }
 }

@@ -8,13 +8,14 @@ use wildgate_types::{Block, Message, ProducerId, QuorumCertificate, Rank, Valida
 use crate::block_pacer::BlockPacer;
 use crate::certificates::Certificates;
 use crate::context::Context;
-use crate::deferral::is_deferrable;
 use crate::draft::{Draft, Pools};
-use crate::effects::Effects;
+use crate::effects::{Effects, Volatile};
 use crate::interface::{Event, Violation};
+use crate::learners::Learners;
 use crate::misconduct::MisconductReporter;
 use crate::on_demand::is_draw_waiting;
 use crate::open_proposal::OpenProposal;
+use crate::signed_proposal::SignedProposal;
 use crate::signer_history::SignerHistory;
 use crate::timers::Timer;
 use crate::timing::RETRANSMISSION_INTERVAL;
@@ -25,11 +26,6 @@ use crate::voter::store_proposal;
 const BATCH_WAIT_DIVISOR: u32 = 4;
 /// Anyone can claim to be recovering, so the blocks for that claim are this many least block intervals apart.
 const RECOVERY_INTERVAL_FACTOR: u32 = 3;
-
-#[derive(Clone, Copy)]
-struct NewCertificate {
-    is_deferrable: bool,
-}
 
 /// The state of one view that this validator leads.
 #[derive(Default)]
@@ -43,8 +39,9 @@ pub(crate) struct Proposer {
     has_backlog: bool,
     pacer: BlockPacer,
     open: Option<OpenProposal>,
-    /// Set from the forming of a certificate until the next step has decided whether to broadcast it.
-    new_certificate: Option<NewCertificate>,
+    learners: Learners,
+    /// Set from the forming of a certificate until the next step has sent the bundles, and decided whether to broadcast it.
+    has_new_certificate: bool,
     /// Their votes are ignored for the rest of the view, so each costs at most one search.
     invalid_signers: BTreeSet<ValidatorIndex>,
     /// The validators that have shown a deferred certificate.
@@ -86,6 +83,9 @@ impl Proposer {
         signer_history: &SignerHistory,
         misconduct: &mut MisconductReporter,
     ) -> bool {
+        if vote.data.rank.view == context.view {
+            self.learners.record_vote(context.now, sender, vote.data.rank.step);
+        }
         let Some(open) = &mut self.open else { return false };
         if vote.data.rank != open.get_vote_data().rank {
             return false;
@@ -148,12 +148,15 @@ impl Proposer {
             effects.report_violation(signer, Violation::Share);
         }
         let Some(certificate) = certificate else { return false };
-        self.pacer.record_voting_time(context.now - open.get_start_time());
-        self.open = None;
+        let voting_time = context.now - open.get_start_time();
+        self.pacer.record_voting_time(voting_time);
+        if let Some(open) = self.open.take() {
+            self.learners.record_certificate(open.proposal, voting_time);
+        }
+        effects.timers.stop_timer(Timer::VoteFallback);
         effects.timers.stop_timer(Timer::ProposalResend);
         self.ready_time = context.now;
-        let is_deferrable = is_deferrable(context, certificates, &certificate.vote);
-        self.new_certificate = Some(NewCertificate { is_deferrable });
+        self.has_new_certificate = true;
         certificates.apply_certificate(certificate, effects);
         true
     }
@@ -167,8 +170,15 @@ impl Proposer {
     ) -> bool {
         self.open.take_if(|open| open.poll_replacement(context, &certificates.get_highest().vote, effects));
         let Some(open) = &mut self.open else { return false };
+        if let Some(time) = self.learners.get_fallback_time(context, open.get_start_time())
+            && effects.timers.poll_timer(Timer::VoteFallback, time)
+        {
+            for voter in self.learners.promote_learners(context, effects) {
+                open.send_proposal(voter, effects);
+            }
+        }
         if effects.timers.has_expired(Timer::ProposalResend) {
-            open.broadcast_proposal(context, effects);
+            open.broadcast_proposal(context, &self.learners, effects);
         }
         true
     }
@@ -179,6 +189,7 @@ impl Proposer {
         context: &Context,
         certificates: &mut Certificates,
         pools: &mut Pools,
+        signer_history: &SignerHistory,
         rank: Rank,
         effects: &mut Effects,
     ) -> Option<Block> {
@@ -190,23 +201,39 @@ impl Proposer {
         } else {
             context.now
         };
-        let new_certificate = self.new_certificate.take();
+        let has_new_certificate = std::mem::take(&mut self.has_new_certificate);
         if effects.timers.poll_timer(Timer::Proposal, time) {
             if is_paced {
                 self.pacer.record_proposal(context);
             }
-            return self.propose_block(context, certificates, rank, draft, effects);
+            let block = self.propose_block(context, certificates, signer_history, rank, draft, effects);
+            if has_new_certificate {
+                self.learners.send_due_bundles(context, self.pacer.compute_interval(context), effects);
+            }
+            return block;
         }
-        // A certificate that validators cannot defer is best verified while they would wait anyway. On demand,
+        // Before a pause, validators need the last certificate to answer reads of the last commit. On demand,
         // the pause after a draw's commit ends as soon as its round is released.
         let is_idle = time > context.now + RETRANSMISSION_INTERVAL / 2
             && time > self.get_paced_time(context, certificates) + context.timing.get_grace_period()
             && !certificates.get_chain().get_ledger().get_policy().is_draw_urgent();
-        if new_certificate.is_some_and(|certificate| is_idle || !certificate.is_deferrable) {
-            let sync_info = Message::SyncInfo(certificates.build_sync_info(context.view));
-            effects.send_message(context.list_successors(), sync_info);
+        if has_new_certificate && is_idle {
+            self.announce_pause(context, certificates, effects);
+        } else if has_new_certificate {
+            self.learners.send_due_bundles(context, self.pacer.compute_interval(context), effects);
         }
         None
+    }
+
+    fn announce_pause(&mut self, context: &Context, certificates: &Certificates, effects: &mut Effects) {
+        let sync_info = Message::SyncInfo(certificates.build_sync_info(context.view));
+        if self.learners.has_learners() {
+            // The certificate must follow the bundles with its block.
+            self.learners.send_all_bundles(context, effects);
+            effects.send_after_fsync(context.list_successors(), Volatile::new(sync_info));
+        } else {
+            effects.send_message(context.list_successors(), sync_info);
+        }
     }
 
     /// The earliest time that the block interval allows the next proposal.
@@ -263,6 +290,7 @@ impl Proposer {
         &mut self,
         context: &Context,
         certificates: &mut Certificates,
+        signer_history: &SignerHistory,
         rank: Rank,
         draft: Draft<'_>,
         effects: &mut Effects,
@@ -285,8 +313,16 @@ impl Proposer {
 
         self.last_proposal_time = Some(context.now);
         let timeout_certificate = certificates.get_timeout_certificate(context.view).cloned();
-        let open = OpenProposal::new(context, block.clone(), shards, timeout_certificate, own_vote);
-        self.open.insert(open).broadcast_proposal(context, effects);
+        self.learners.select_voters(context, &block, signer_history, &self.invalid_signers, effects);
+        if let Some(time) = self.learners.get_fallback_time(context, context.now) {
+            effects.timers.set_timer(Timer::VoteFallback, time);
+        }
+        let proposal = SignedProposal { block: block.clone(), shards, timeout_certificate, own_vote };
+        self.open.insert(OpenProposal::new(context, proposal)).broadcast_proposal(
+            context,
+            &self.learners,
+            effects,
+        );
         effects.report_event(Event::Proposed { rank });
         Some(block)
     }

@@ -21,13 +21,16 @@ use crate::batch_pool::BatchPool;
 use crate::budgets::Budgets;
 use crate::certificates::Certificates;
 use crate::chain::ChainState;
+use crate::commit_checks::CommitChecks;
 use crate::context::Context;
 use crate::deferral::Deferral;
 use crate::draft::Pools;
 use crate::effects::Effects;
 use crate::interface::{Input, Now, Output, Phase, ReplicaConfig, Restored, TimeoutCause};
+use crate::learners::MIN_LEARNER_NETWORK_SIZE;
 use crate::misconduct::MisconductReporter;
 use crate::pacemaker::Pacemaker;
+use crate::postponed_checks::PostponedChecks;
 use crate::proposal_delays::ProposalDelays;
 use crate::proposer::Proposer;
 use crate::round_checks::{RoundChecks, is_entry_unverified};
@@ -47,6 +50,7 @@ use crate::voter::{HeldProposal, Voter};
 #[expect(clippy::large_enum_variant, reason = "nearly all are proposals")]
 enum ViewMessage {
     Proposal(Proposal),
+    ProposalBundle(Vec<Proposal>),
     Timeout {
         sender: ValidatorIndex,
         view: View,
@@ -68,6 +72,8 @@ pub struct Replica {
     view: ViewTracker,
     pacemaker: Pacemaker,
     deferral: Deferral,
+    commit_checks: CommitChecks,
+    postponed_checks: PostponedChecks,
     voter: Voter,
     /// Present only while this validator leads.
     proposer: Option<Box<Proposer>>,
@@ -100,6 +106,8 @@ impl Replica {
             view: ViewTracker::default(),
             pacemaker: Pacemaker::new(now.elapsed, index),
             deferral: Deferral::default(),
+            commit_checks: CommitChecks::new(now.elapsed),
+            postponed_checks: PostponedChecks::default(),
             voter: Voter::default(),
             proposer: (leader == index).then(|| Box::new(Proposer::new(now.elapsed))),
             held: HeldProposal::default(),
@@ -127,6 +135,13 @@ impl Replica {
                 leader,
                 schedule,
                 disconnected: BTreeSet::new(),
+                allows_learners: true,
+                // A lost relay would take its whole group out of the margin.
+                min_learner_network_size: if tuning.has_relays {
+                    usize::MAX
+                } else {
+                    MIN_LEARNER_NETWORK_SIZE
+                },
             },
         };
         replica.update_view(None);
@@ -170,6 +185,11 @@ impl Replica {
             Input::ShardsRepaired => self.startup.finish_repair(),
         }
         self.effects.timers.advance_time(now.elapsed);
+        while let Some((sender, sync_info)) = self.postponed_checks.take_due_sync_info(&self.effects.timers) {
+            if let Err(violation) = self.apply_sync_info(sender.into(), &sync_info) {
+                self.effects.report_violation(sender, violation);
+            }
+        }
         while self.run_step(source.take(), view_message.take()) {}
         let next_proposal_time = self.get_next_proposal_time();
         self.publisher.publish_reports(
@@ -189,6 +209,16 @@ impl Replica {
     /// Call after each fsync that had records to write. `end_time` is a `Now::elapsed`.
     pub fn record_fsync(&mut self, end_time: Duration, duration: Duration) {
         self.slow_disk.record_fsync(end_time, duration);
+    }
+
+    /// With `false`, this validator sends each of its further proposals to all validators.
+    pub fn allow_learners(&mut self, is_allowed: bool) {
+        self.context.allows_learners = is_allowed;
+    }
+
+    /// Lets a simulation of few validators have learners.
+    pub fn set_min_learner_network_size(&mut self, validator_count: usize) {
+        self.context.min_learner_network_size = validator_count;
     }
 
     pub fn take_output(&mut self) -> Output {

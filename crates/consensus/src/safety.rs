@@ -178,6 +178,14 @@ impl Safety {
         parent_rank: Rank,
         effects: &mut Effects,
     ) -> Result<Volatile<Vote>, VoteRefusal> {
+        self.record_vote(data, parent_rank)?;
+        self.persist_state(effects);
+        let signature = self.signer.sign_share(&data.hash_message(&self.committee));
+        Ok(Volatile::new(Vote { data, signature }))
+    }
+
+    /// Applies the voting rules. Without `sign_vote`, the result is that of a vote that was lost, so it need not be durable.
+    pub fn record_vote(&mut self, data: VoteData, parent_rank: Rank) -> Result<(), VoteRefusal> {
         self.check_recovery()?;
         self.check_rank(data.rank)?;
         self.check_lock(parent_rank)?;
@@ -188,9 +196,7 @@ impl Safety {
         }
         self.modify_state().last_voted = data.rank;
         self.last_vote = Some(data);
-        self.persist_state(effects);
-        let signature = self.signer.sign_share(&data.hash_message(&self.committee));
-        Ok(Volatile::new(Vote { data, signature }))
+        Ok(())
     }
 
     fn check_recovery(&self) -> Result<(), VoteRefusal> {

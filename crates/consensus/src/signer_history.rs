@@ -8,6 +8,8 @@ use wildgate_types::{Block, ValidatorIndex};
 
 /// The proposals after which a validator that has signed nothing counts as unproven.
 const MEMORY_BLOCK_COUNT: u8 = 64;
+/// The same in a network with learners, which sign nothing for a turn. A signer that turns hostile is then trusted longer.
+const LEARNER_MEMORY_BLOCK_COUNT: u8 = 200;
 
 pub(crate) struct SignerHistory {
     /// By validator: the proposals left until it counts as unproven.
@@ -19,10 +21,11 @@ impl SignerHistory {
         Self { remaining_counts: vec![0; validator_count] }
     }
 
-    pub fn record_block(&mut self, block: &Block) {
+    pub fn record_block(&mut self, block: &Block, has_learners: bool) {
+        let memory_count = if has_learners { LEARNER_MEMORY_BLOCK_COUNT } else { MEMORY_BLOCK_COUNT };
         let signers = &block.parent_certificate.aggregate.signers;
         for (index, count) in (0..).map(ValidatorIndex).zip(&mut self.remaining_counts) {
-            *count = if signers.contains(index) { MEMORY_BLOCK_COUNT } else { count.saturating_sub(1) };
+            *count = if signers.contains(index) { memory_count } else { count.saturating_sub(1) };
         }
     }
 

@@ -3,7 +3,7 @@
 //! An honest peer shows only certificates whose blocks it holds, so each claim is worth one request. Requests are
 //! repeated only for blocks that some honest peer is known to hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use wildgate_types::{Message, ValidatorIndex, VoteData};
@@ -37,6 +37,8 @@ pub(crate) struct BlockSync {
     claims: BTreeMap<ValidatorIndex, Claim>,
     /// `Timer::SyncRequest` ends it.
     open_request: Option<OpenRequest>,
+    /// The recipients of requests since no block was missing.
+    asked_sources: BTreeSet<ValidatorIndex>,
     /// The requests that have timed out since the chain last grew.
     failure_count: u32,
     /// Starts at the validator's own index, to spread requests over the peers.
@@ -50,6 +52,7 @@ impl BlockSync {
         Self {
             claims: BTreeMap::new(),
             open_request: None,
+            asked_sources: BTreeSet::new(),
             failure_count: 0,
             last_source: index,
             full_segment_time: None,
@@ -69,6 +72,10 @@ impl BlockSync {
 
     pub fn is_missing_blocks(&self, certificates: &Certificates) -> bool {
         !self.claims.is_empty() || certificates.is_behind()
+    }
+
+    pub fn was_asked(&self, source: ValidatorIndex) -> bool {
+        self.asked_sources.contains(&source)
     }
 
     /// Whether start-up should wait. Hostile claims alone delay it by one request.
@@ -104,6 +111,7 @@ impl BlockSync {
         self.claims.retain(|_, claim| certificates.is_ahead(&claim.vote));
         if !self.is_missing_blocks(certificates) {
             (self.open_request, self.full_segment_time, self.failure_count) = (None, None, 0);
+            self.asked_sources.clear();
             return;
         }
         if let Some(request) = self.open_request {
@@ -121,6 +129,7 @@ impl BlockSync {
         let sources = self.select_sources(context, certificates);
         let Some(&last_source) = sources.last() else { return };
         self.last_source = last_source;
+        self.asked_sources.extend(&sources);
         request_blocks(certificates, sources, effects);
         let request = *self.open_request.insert(OpenRequest { send_time: context.now, is_bulk });
         effects.timers.set_timer(Timer::SyncRequest, self.compute_deadline(context, request));

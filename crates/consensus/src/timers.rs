@@ -12,6 +12,8 @@ pub(crate) enum Timer {
     Retransmission,
     Proposal,
     ProposalResend,
+    /// The leader asks its learners for votes.
+    VoteFallback,
     /// The leader uses the shares of validators that signed no recent certificate.
     ShareReserve,
     /// The leader replaces a refused proposal.
@@ -22,6 +24,10 @@ pub(crate) enum Timer {
     StatusResend,
     /// The validator verifies a new beacon round.
     RoundCheck,
+    /// The validator verifies a commit proof among its deferred certificates.
+    CommitCheck,
+    /// The validator verifies the certificates that followers have sent since a forgery.
+    PostponedCheck,
 }
 
 pub(crate) struct Timers {

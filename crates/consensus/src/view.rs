@@ -1,23 +1,25 @@
 //! The choice of the next view.
 //!
-//! A validator stays with an epoch's last leader for a few blocks after the commit that ends the epoch, which
+//! A validator stays with an epoch's last leader for some blocks after the commit that ends the epoch, which
 //! keeps that commit's pairing checks out of the change of leader.
 
 use wildgate_beacon::get_epoch_start;
 use wildgate_types::{ValidatorIndex, View, VoteData};
 
 use crate::certificates::Certificates;
+use crate::commit_checks::count_spread_blocks;
 use crate::context::Context;
 use crate::schedule::Schedule;
 
-/// The blocks of a view above its epoch's last height. The checks of that height's commit delay the first two,
-/// the third catches up with the producers, and the fourth commits the third.
-const TRAILING_BLOCK_COUNT: u64 = 4;
+/// The blocks of a view above its epoch's last height, besides those over which the voters spread their checks. The first
+/// completes that height's commit proof, and the last two commit the batches that have waited for the checks.
+const FIXED_TRAILING_BLOCK_COUNT: u64 = 3;
 
 /// The blocks that the leader of `vote` may still add to that block in its view.
 pub(crate) fn count_remaining_blocks(context: &Context, vote: &VoteData) -> u64 {
     let epoch_end = get_epoch_start(context.committee.get_parameters(), vote.rank.view.epoch.get_next());
-    epoch_end.0.saturating_add(TRAILING_BLOCK_COUNT).saturating_sub(vote.height.0)
+    let trailing_count = FIXED_TRAILING_BLOCK_COUNT + count_spread_blocks(&context.committee);
+    epoch_end.0.saturating_add(trailing_count).saturating_sub(vote.height.0)
 }
 
 #[derive(Default)]

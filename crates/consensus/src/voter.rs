@@ -144,6 +144,13 @@ impl Voter {
         self.send_vote(context, effects);
     }
 
+    /// Takes the accepted block, which is from a bundle, as voted for.
+    pub fn learn_block(&mut self, certificates: &mut Certificates) {
+        let Some(accepted @ AcceptedBlock { is_decided: false, .. }) = &mut self.accepted else { return };
+        accepted.is_decided = true;
+        certificates.record_unsigned_vote(accepted.leader_vote.data, accepted.parent_rank);
+    }
+
     pub fn send_vote(&self, context: &Context, effects: &mut Effects) {
         if let Some(AcceptedBlock { own_vote: Some(vote), .. }) = self.accepted {
             effects.send_after_fsync([context.leader], vote.map(Message::Vote));

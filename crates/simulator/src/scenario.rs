@@ -103,6 +103,7 @@ fn vary_config(config: &mut ClusterConfig, generator: &mut Generator) {
     config.load.draw_probability = if config.seed % 4 == 3 { 0.25 } else { 0.0 };
     config.segment_length = [Some(2), Some(5), None][config.seed as usize % 3];
     config.tuning.has_relays = config.seed % 5 == 2;
+    config.has_forced_learners = config.seed % 5 < 2;
     config.parameters.beacon_lag = generator.random_range(1..=4);
     config.max_latency = config.tuning.block_interval / [100, 10, 10, 3, 1][generator.random_range(0..5)];
     config.machine = generator.random_ratio(1, 4).then(|| draw_machine(config.validator_count, generator));

@@ -149,12 +149,12 @@ impl VoteData {
         (self.height.0 > 1 && self.parent_view == self.rank.view).then(|| Height(self.height.0 - 1))
     }
 
-    /// Whether the block's commit would end its epoch. A vote for its child vouches for such a commit.
+    /// Whether the block's commit would end its epoch.
     pub fn is_at_epoch_end(&self, epoch_length: u32) -> bool {
         Epoch(self.height.0 / u64::from(epoch_length)) > self.rank.view.epoch
     }
 
-    /// The latest view that a certificate for this vote proves to have started.
+    /// The latest view that a certificate for this vote proves to have started, if the certificate in its block is valid.
     ///
     /// A commit advances at most one epoch, even after `epoch_length` uncommitted blocks: recovery
     /// from a lost disk relies on each view having only two direct successors.

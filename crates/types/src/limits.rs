@@ -33,6 +33,9 @@ pub const MAX_BLOCK_BATCH_COUNT: usize = 64;
 /// A leader adds only the newest round.
 pub const MAX_BLOCK_BEACON_ENTRY_COUNT: usize = 1;
 
+/// The proposals in one `Message::ProposalBundle`.
+pub const MAX_BUNDLE_PROPOSAL_COUNT: usize = 8;
+
 /// The uncommitted batches that one producer may have sent; a leader drops any beyond that.
 pub const MAX_IN_FLIGHT_BATCH_COUNT: usize = 32;
 /// A producer sends no further batch while the weighted sizes of its uncommitted ones total this much.

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::decode_bounded_list;
 use crate::limits::{
-    MAX_BATCH_BEACON_ENTRY_COUNT, MAX_BLOCK_BATCH_COUNT, MAX_SHARD_REQUEST_HEIGHT_COUNT,
-    MAX_SIGNED_RANGE_COUNT,
+    MAX_BATCH_BEACON_ENTRY_COUNT, MAX_BLOCK_BATCH_COUNT, MAX_BUNDLE_PROPOSAL_COUNT,
+    MAX_SHARD_REQUEST_HEIGHT_COUNT, MAX_SIGNED_RANGE_COUNT,
 };
 use crate::{
     Batch, BeaconAttestation, BeaconEntry, Blob, Block, BlsSignature, CommittedSegment, Committee,
@@ -129,6 +129,9 @@ pub enum Message {
     /// The reply to `SignedRoundsRequest`: every round that the sender may have signed.
     SignedRounds(#[borsh(deserialize_with = "decode_signed_rounds")] Vec<RoundRange>),
 
+    /// From the leader to a learner: consecutive proposals that have their certificates, and so need no vote.
+    ProposalBundle(#[borsh(deserialize_with = "decode_proposals")] Vec<Proposal>),
+
     /// From a validator or a gateway that joins, or that restores old blocks, to a validator.
     HistoryRequest {
         request_id: u64,
@@ -145,6 +148,10 @@ pub enum Message {
 
 fn decode_signed_rounds(reader: &mut impl io::Read) -> io::Result<Vec<RoundRange>> {
     decode_bounded_list(reader, MAX_SIGNED_RANGE_COUNT, RoundRange::deserialize_reader)
+}
+
+fn decode_proposals(reader: &mut impl io::Read) -> io::Result<Vec<Proposal>> {
+    decode_bounded_list(reader, MAX_BUNDLE_PROPOSAL_COUNT, Proposal::deserialize_reader)
 }
 
 fn decode_entries(reader: &mut impl io::Read) -> io::Result<Vec<BeaconEntry>> {

@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use wildgate_types::{
     History, Message, Peer, Probe, ProducerId, Proposal, QuorumCertificate, SyncInfo, SyncResponse, Timeout,
-    ValidatorIndex, Verified, Vote,
+    ValidatorIndex, Verified, Vote, VoteData,
 };
 
 use super::{Replica, ViewMessage};
-use crate::context::Context;
 use crate::interface::{Phase, Violation};
 
 impl Replica {
@@ -20,11 +19,22 @@ impl Replica {
     ) -> Result<Option<ViewMessage>, Violation> {
         match (peer, message) {
             // No vote can follow yet, and each would cost a pairing check.
-            (Peer::Validator(_), Message::Proposal(_))
+            (Peer::Validator(_), Message::Proposal(_) | Message::ProposalBundle(_))
                 if self.startup.get_phase() < Phase::Repairing && self.certificates.is_far_behind() => {}
             (Peer::Validator(sender), Message::Proposal(proposal)) => {
                 self.handle_proposal_sync_info(sender, &proposal)?;
                 return Ok(Some(ViewMessage::Proposal(proposal)));
+            }
+            (Peer::Validator(sender), Message::ProposalBundle(proposals)) => {
+                if let Some(Proposal { block, .. }) =
+                    proposals.iter().find(|proposal| proposal.block.proposer != sender)
+                {
+                    return Err(Violation::NotLeader(block.rank));
+                }
+                if let Some(proposal) = proposals.first() {
+                    self.handle_proposal_sync_info(sender, proposal)?;
+                }
+                return Ok(Some(ViewMessage::ProposalBundle(proposals)));
             }
             (Peer::Validator(sender), Message::Timeout(Timeout { view, signature, sync_info })) => {
                 if view > self.context.view && self.may_check(sender) {
@@ -170,10 +180,21 @@ impl Replica {
 
     /// Whether `sender` may cause pairing checks. The leaders of this view and the next always may.
     fn may_check(&self, sender: ValidatorIndex) -> bool {
-        let Context { now, view, leader, schedule, .. } = &self.context;
-        sender == *leader
-            || sender == schedule.get_leader(view.get_next_attempt().attempt)
-            || self.budgets.allows_checks(*now, Peer::Validator(sender))
+        self.context.is_current_or_next_leader(sender)
+            || self.budgets.allows_checks(self.context.now, Peer::Validator(sender))
+    }
+
+    /// Whether the certificates of `sender` wait for this validator's offset. A change of leader or a start never waits.
+    fn must_postpone_checks(&mut self, sender: ValidatorIndex) -> bool {
+        let context = &self.context;
+        if !self.postponed_checks.has_recent_forgery(context.now)
+            || !self.startup.can_vote(&self.certificates)
+        {
+            return false;
+        }
+        let incoming_leader = self.view.load_incoming_leader(context, &self.certificates);
+        let is_leader = |index| context.is_current_or_next_leader(index) || incoming_leader == Some(index);
+        !is_leader(sender) && !is_leader(context.index)
     }
 
     /// Returns whether a quorum of votes has arrived.
@@ -195,6 +216,21 @@ impl Replica {
         if block.rank.view < self.context.view || !self.may_check(sender) {
             return Ok(());
         }
+        // The validator's own deferred certificates may show that `sender` leads next. That check is due in any case.
+        if block.rank.view.epoch == self.context.view.epoch.get_next()
+            && self.certificates.ends_epoch(self.certificates.get_highest_vote())
+            && self.must_postpone_checks(sender)
+        {
+            self.certificates.verify_commit(&mut self.effects);
+        }
+        if self.must_postpone_checks(sender) {
+            let sync_info = SyncInfo {
+                highest_certificate: block.parent_certificate.clone(),
+                commit_certificate: None,
+                timeout_certificate: timeout_certificate.clone(),
+            };
+            return self.handle_sync_info(sender.into(), &sync_info);
+        }
         if let Some(certificate) = timeout_certificate {
             self.certificates.accept_timeout_certificate(certificate)?;
         }
@@ -206,6 +242,31 @@ impl Replica {
     }
 
     fn handle_sync_info(&mut self, sender: Peer, sync_info: &SyncInfo) -> Result<(), Violation> {
+        match sender {
+            Peer::Validator(sender) if self.must_postpone_checks(sender) && self.needs_check(sync_info) => {
+                let timers = &mut self.effects.timers;
+                self.postponed_checks.insert_sync_info(&self.context, sender, sync_info.clone(), timers);
+                Ok(())
+            }
+            _ => self.apply_sync_info(sender, sync_info),
+        }
+    }
+
+    /// Whether a follower's `sync_info` would cost another follower a pairing check.
+    fn needs_check(&self, sync_info: &SyncInfo) -> bool {
+        let certificates = &self.certificates;
+        sync_info.timeout_certificate.iter().any(|timeouts| timeouts.view >= certificates.get_proven_view())
+            || (sync_info.list_certificates()).any(|certificate| {
+                self.may_end_view(&certificate.vote) && certificates.is_informative(certificate)
+            })
+    }
+
+    /// Whether a valid certificate for `vote` may lead to a later view.
+    fn may_end_view(&self, vote: &VoteData) -> bool {
+        vote.rank.view > self.context.view || self.certificates.ends_epoch(vote)
+    }
+
+    pub(super) fn apply_sync_info(&mut self, sender: Peer, sync_info: &SyncInfo) -> Result<(), Violation> {
         if let Some(certificate) = &sync_info.timeout_certificate {
             self.certificates.accept_timeout_certificate(certificate)?;
             self.view.record_ended_view(&self.context, &self.certificates, certificate.view);
@@ -223,9 +284,8 @@ impl Replica {
     /// A voter in good standing needs only its leader's certificates, and those that prove a later view.
     fn handle_certificate(&mut self, sender: Peer, certificate: &QuorumCertificate) -> Result<(), Violation> {
         let (context, view) = (&self.context, certificate.vote.rank.view);
-        let is_needed = view > context.view
+        let is_needed = self.may_end_view(&certificate.vote)
             || (view == context.view && sender == context.leader.into())
-            || self.certificates.ends_epoch(&certificate.vote)
             || !self.startup.can_vote(&self.certificates)
             || context.is_leader()
             || self.view.load_incoming_leader(context, &self.certificates) == Some(context.index);
@@ -264,9 +324,11 @@ impl Replica {
         response: &SyncResponse,
     ) -> Result<(), Violation> {
         let SyncResponse { committed, uncommitted, sync_info } = response;
+        let lacks_blocks =
+            self.held.is_waiting_for_parent(&self.context) || self.sync.is_missing_blocks(&self.certificates);
+        // Requests pace the checks of their responses.
         let is_expected = self.context.is_leader()
-            || self.held.is_waiting_for_parent(&self.context)
-            || self.sync.is_missing_blocks(&self.certificates);
+            || (lacks_blocks && (self.sync.was_asked(sender) || !self.must_postpone_checks(sender)));
         if !is_expected {
             self.record_unused_certificate(&sync_info.highest_certificate);
             return Ok(());

@@ -7,6 +7,7 @@ use crate::deferral::Deferral;
 use crate::draft::Pools;
 use crate::effects::Volatile;
 use crate::interface::{Event, TimeoutCause, Violation};
+use crate::learners::has_network_learners;
 use crate::proposal_delays::ProposalDelays;
 use crate::proposer::{Proposer, find_next_rank};
 use crate::serving::{self};
@@ -49,6 +50,7 @@ impl Replica {
                 self.send_probe_reply(producer, probe_id);
             }
         }
+        self.commit_checks.advance_schedule(&self.context, &mut self.certificates, &mut self.effects);
         let Pools { round_checks, attestations, .. } = &mut self.pools;
         round_checks.advance_window(
             &self.context,
@@ -69,6 +71,7 @@ impl Replica {
                 self.proposal_delays.record_proposal(self.context.now, &proposal.block);
                 self.process_proposal(proposal)
             }
+            ViewMessage::ProposalBundle(proposals) => self.process_bundle(proposals),
             ViewMessage::Timeout { sender, view, signature } if view == current_view => {
                 self.pacemaker.insert_timeout(&self.context, sender, signature);
             }
@@ -91,6 +94,7 @@ impl Replica {
         let (now, chain) = (self.context.now, self.certificates.get_chain());
         for segment in &self.certificates.new_commits {
             self.proposal_delays = ProposalDelays::default();
+            self.commit_checks.record_commit(now);
             self.pools.remove_committed(chain, segment);
             if segment.proof.certificate.vote.rank.view == self.context.view {
                 self.pacemaker.record_commit(now);
@@ -104,6 +108,8 @@ impl Replica {
             self.budgets.record_violation(now, peer, &violation);
             if peer == Peer::Validator(self.context.leader) {
                 self.pacemaker.force_timeout(TimeoutCause::InvalidProposal);
+            } else if violation.is_forgery() {
+                self.postponed_checks.record_forgery(now);
             }
             self.effects.output.events.push(Event::Rejected { peer, violation });
         }
@@ -205,6 +211,30 @@ impl Replica {
         }
     }
 
+    /// The leader waits for no reply to a bundle, so a proposal that would get no vote is skipped.
+    fn process_bundle(&mut self, proposals: Vec<Proposal>) {
+        for proposal in proposals {
+            let sender = proposal.block.proposer;
+            self.deferral.has_bundle |= sender == self.context.leader;
+            match self.classify_proposal(&proposal) {
+                ProposalDecision::Accept => {
+                    if let Err(violation) = self.accept_proposal(proposal) {
+                        return self.effects.report_violation(sender, violation);
+                    }
+                    if self.startup.can_vote(&self.certificates) {
+                        self.voter.learn_block(&mut self.certificates);
+                    }
+                }
+                ProposalDecision::HoldForParent => {
+                    let parent = proposal.block.parent_certificate.vote;
+                    self.pacemaker.record_proposal(proposal.block.rank.step);
+                    self.sync.insert_claim(&self.certificates, sender, parent);
+                }
+                _ => {}
+            }
+        }
+    }
+
     fn accept_proposal(&mut self, proposal: Proposal) -> Result<(), Violation> {
         let parent_certificate = &proposal.block.parent_certificate;
         if !self.deferral.defer_certificate(&self.context, &mut self.certificates, parent_certificate) {
@@ -230,7 +260,7 @@ impl Replica {
         let is_established = block.rank.step
             > (2 * BURST_BLOCK_COUNT).min(self.context.committee.get_parameters().epoch_length - 1);
         if is_established || block.rank.view.epoch.0 == 0 {
-            self.signer_history.record_block(block);
+            self.signer_history.record_block(block, has_network_learners(&self.context));
         }
         self.pools.round_checks.record_block(&self.context, block);
         self.pacemaker.record_proposal(block.rank.step);
@@ -254,7 +284,14 @@ impl Replica {
         if !self.startup.can_vote(certificates) {
             return;
         }
-        match proposer.advance_proposal(context, certificates, &mut self.pools, rank, effects) {
+        match proposer.advance_proposal(
+            context,
+            certificates,
+            &mut self.pools,
+            &self.signer_history,
+            rank,
+            effects,
+        ) {
             Some(block) => self.record_block(&block),
             None => self.misconduct.report_double_vote(&context.committee, effects),
         }

@@ -3,11 +3,17 @@
 use std::time::Duration;
 
 use wildgate_consensus::{Event, Input};
-use wildgate_types::{BeaconMode, Height, Message};
+use wildgate_types::{BeaconMode, Height, Message, Proposal, Rank, SyncInfo, Timeout};
 
 use crate::fixture::*;
 
 const STATUS_REQUEST: Message = Message::StatusRequest { nonce: 0 };
+/// With 10 validators.
+const MAX_POSTPONEMENT: Duration = Duration::from_millis(100);
+
+fn count_rejections(fixture: &Fixture) -> usize {
+    fixture.events.iter().filter(|event| matches!(event, Event::Rejected { .. })).count()
+}
 
 fn start_voter() -> Fixture {
     let mut fixture = Fixture::start_replica(10, 9);
@@ -41,9 +47,47 @@ fn sender_of_an_invalid_certificate_causes_no_further_check_unless_it_leads_next
 fn invalid_certificates_of_other_peers_do_not_make_a_validator_drop_a_valid_one() {
     let mut fixture = start_voter();
     (2..8).cycle().take(60).for_each(|sender| fixture.deliver_timeout_certificate(sender, false));
-    assert_eq!(fixture.events.iter().filter(|event| matches!(event, Event::Rejected { .. })).count(), 6);
+    fixture.run_for(MAX_POSTPONEMENT);
+    assert_eq!(count_rejections(&fixture), 6);
     fixture.deliver_timeout_certificate(8, true);
+    fixture.run_for(MAX_POSTPONEMENT);
     assert_eq!(fixture.replica.get_view().attempt, 1);
+}
+
+#[test]
+fn forgery_postpones_the_checks_of_followers_certificates_in_every_message() {
+    let mut fixture = start_voter();
+    fixture.deliver_timeout_certificate(2, false);
+    let (view, timeout_certificate) =
+        (get_view(1), Some(fixture.sign_timeout_certificate(get_view(0), get_view(1))));
+    let sync_info =
+        SyncInfo { timeout_certificate: timeout_certificate.clone(), ..fixture.replica.build_sync_info() };
+    let [proposal, bundled] = [6, 7].map(|attempt| Proposal {
+        timeout_certificate: timeout_certificate.clone(),
+        ..fixture.build_proposal(attempt, false)
+    });
+    let messages = [
+        Message::SyncInfo(sync_info.clone()),
+        Message::Status { nonce: 0, sync_info: sync_info.clone(), last_voted: Rank::default() },
+        Message::Timeout(Timeout { view, signature: Default::default(), sync_info }),
+        Message::Proposal(proposal),
+        Message::ProposalBundle(vec![bundled]),
+    ];
+    (3..).zip(messages).for_each(|(sender, message)| fixture.deliver_message(sender, message));
+    assert_eq!(count_rejections(&fixture), 1);
+    fixture.run_for(MAX_POSTPONEMENT);
+    assert_eq!(count_rejections(&fixture), 6);
+}
+
+#[test]
+fn certificate_is_checked_at_once_without_a_recent_forgery_or_from_the_next_leader() {
+    for (sender, pause_s, expected_attempt) in [(3, 0, 0), (1, 0, 1), (3, 60, 1)] {
+        let mut fixture = start_voter();
+        fixture.deliver_timeout_certificate(2, false);
+        fixture.run_for(pause_s * SECOND);
+        fixture.deliver_timeout_certificate(sender, true);
+        assert_eq!(fixture.replica.get_view().attempt, expected_attempt, "sender {sender} after {pause_s} s");
+    }
 }
 
 #[test]

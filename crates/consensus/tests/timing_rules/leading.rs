@@ -104,13 +104,13 @@ fn leader_does_not_pace_the_blocks_of_a_draw_on_demand() {
 }
 
 #[test]
-fn leader_sends_the_certificate_that_ends_its_epoch_early_and_does_not_pace_its_last_block() {
+fn leader_broadcasts_no_certificate_at_the_end_of_its_epoch_and_does_not_pace_its_last_block() {
     let mut fixture = start_idle_leader(Setup { epoch_length: 8, ..Setup::new(4, 0) });
     (4..=8).for_each(|_| _ = certify_block(&mut fixture, true));
     let previous_count = fixture.list_sent("sync_info").len();
     deliver_batch(&mut fixture, 0);
     deliver_votes(&mut fixture, 1..3);
-    assert_eq!(fixture.list_sent("sync_info").len(), previous_count + 1);
+    assert_eq!(fixture.list_sent("sync_info").len(), previous_count);
     measure_proposal_delay(&mut fixture, |_| ());
     let pauses = [10, 11, 12].map(|_| certify_block(&mut fixture, true));
     assert!(pauses[1] >= INTERVAL && pauses[2].is_zero(), "{pauses:?}");

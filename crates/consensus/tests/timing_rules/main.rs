@@ -2,6 +2,7 @@
 
 mod beacon;
 mod budgets;
+mod epoch_end;
 mod fixture;
 mod leading;
 mod startup;

@@ -78,7 +78,7 @@ impl<Reply> Producer<Reply> {
         let is_needed = self.monitor.is_network_slow()
             && self.monitor.transfer.get_timeout() < UPLOAD_IDLE_TIMEOUT
             && self.stream.get_oldest().is_some_and(|oldest| {
-                self.light_client.has_outgoing_leader() || self.monitor.is_turn_at_risk(now.elapsed, oldest)
+                self.light_client.is_handover_near() || self.monitor.is_turn_at_risk(now.elapsed, oldest)
             });
         let successor =
             is_needed.then(|| self.light_client.compute_successor()).flatten().filter(|&successor| {

@@ -13,3 +13,17 @@ pub(super) fn check_vote(signer: ValidatorIndex, data: &VoteData, disk: &Simulat
         format!("validator {signer} sent its vote of rank {} before the fsync", data.rank)
     })
 }
+
+/// An invalid certificate shows no holder of the `parent` block, so each voter on it must be one.
+pub(super) fn check_forged_parent(
+    signer: ValidatorIndex,
+    parent: &VoteData,
+    disk: &SimulatedDisk,
+) -> CheckResult {
+    require_condition(disk.is_block_synced(&parent.block), || {
+        format!(
+            "validator {signer} voted on an invalid certificate of rank {} without that block's shards",
+            parent.rank
+        )
+    })
+}

@@ -3,6 +3,7 @@
 mod agreement;
 mod beacon;
 mod durability;
+mod epoch_proof;
 mod fair_draws;
 mod integrity;
 mod leader;
@@ -19,9 +20,7 @@ use serde::Serialize;
 pub(crate) use service::compute_percentile;
 pub use service::{RequestTimes, ServiceBounds, ServiceReport};
 use wildgate_consensus::{ChainState, Replica};
-use wildgate_types::{
-    CommittedSegment, Committee, Height, History, QuorumCertificate, ValidatorIndex, VoteData,
-};
+use wildgate_types::{CommittedSegment, Committee, Height, QuorumCertificate, ValidatorIndex, VoteData};
 
 use crate::disk::SimulatedDisk;
 
@@ -65,11 +64,12 @@ pub(crate) fn require_condition(condition: bool, describe_violation: impl FnOnce
 #[derive(Default)]
 pub(crate) struct Checkers {
     pub agreement: agreement::AgreementChecker,
+    pub epoch_proof: epoch_proof::EpochProofChecker,
     pub integrity: integrity::IntegrityChecker,
     pub leader: leader::LeaderChecker,
     pub draws: fair_draws::FairDrawChecker,
     beacon: beacon::BeaconChecker,
-    signatures: signatures::SignatureMonitor,
+    pub signatures: signatures::SignatureMonitor,
     /// The first violation of each invariant since the cluster last collected them.
     pub violations: BTreeMap<Invariant, String>,
 }
@@ -135,16 +135,10 @@ impl Checkers {
             let certificate = &block.parent_certificate;
             let is_lock = saved::is_signature_valid(committee, certificate);
             if !is_lock && *certificate != *QuorumCertificate::create_genesis(committee) {
-                let epoch_length = committee.get_parameters().epoch_length;
-                let height =
-                    disk.get_latest_proof().map(|proof| proof.get_committed_height()).unwrap_or_default();
-                let verdict = self.signatures.check_deferral(
-                    signer,
-                    data.rank,
-                    &certificate.vote,
-                    epoch_length,
-                    height,
-                );
+                self.epoch_proof.forged_parent_blocks.insert(data.block);
+                let verdict = durability::check_forged_parent(signer, &certificate.vote, disk);
+                self.record_verdict(Invariant::Durable, verdict);
+                let verdict = self.signatures.check_deferral(signer, data.rank, &certificate.vote);
                 self.record_verdict(Invariant::VotingRules, verdict);
             }
             let verdict = self.signatures.check_vote(signer, data, certificate.vote.rank, is_lock);

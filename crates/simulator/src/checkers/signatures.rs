@@ -2,31 +2,29 @@
 
 use std::collections::BTreeMap;
 
-use wildgate_types::{Height, Rank, ValidatorIndex, VoteData};
+use wildgate_types::{Rank, ValidatorIndex, VoteData};
 
 use super::{CheckResult, require_condition};
 
 #[derive(Default)]
-pub(super) struct SignatureMonitor {
+pub(crate) struct SignatureMonitor {
     /// Each validator's votes by rank: what it signed and the lock after the vote.
     votes: BTreeMap<ValidatorIndex, BTreeMap<Rank, (VoteData, Rank)>>,
+    /// The blocks that each validator has stored from a bundle. They count as votes that were lost.
+    learned_blocks: BTreeMap<ValidatorIndex, BTreeMap<Rank, VoteData>>,
 }
 
 impl SignatureMonitor {
+    pub fn record_learned_block(&mut self, learner: ValidatorIndex, data: VoteData) {
+        self.learned_blocks.entry(learner).or_default().insert(data.rank, data);
+    }
+
     /// A vote on an invalid certificate must be for a child of the signer's last vote, or of an ancestor from which
     /// the signer voted for every block. Otherwise the parent could be committed with too few shards, or conflict
-    /// with a lock that the signer has not verified. If the parent is at or above its epoch's last height, the
-    /// signer must have committed that height, or nobody might know the next leaders.
+    /// with a lock that the signer has not verified.
     ///
     /// `parent` is the certificate's claim. All of it must match, since the lock rule trusts its rank.
-    pub fn check_deferral(
-        &self,
-        signer: ValidatorIndex,
-        rank: Rank,
-        parent: &VoteData,
-        epoch_length: u32,
-        committed_height: Height,
-    ) -> CheckResult {
+    pub fn check_deferral(&self, signer: ValidatorIndex, rank: Rank, parent: &VoteData) -> CheckResult {
         let earlier_votes = self.votes.get(&signer).into_iter().flat_map(|votes| votes.range(..rank));
         let mut expected_block = None;
         let continues_votes = earlier_votes.rev().any(|(_, (vote, _))| {
@@ -36,9 +34,11 @@ impl SignatureMonitor {
             }
             is_ancestor && vote == parent
         });
-        let epoch_end = Height((parent.rank.view.epoch.0 + 1) * u64::from(epoch_length));
-        let keeps_schedule_known = parent.height < epoch_end || committed_height >= epoch_end;
-        require_condition(continues_votes && keeps_schedule_known, || {
+        let is_learned = self.learned_blocks.get(&signer).and_then(|blocks| blocks.get(&parent.rank))
+            == Some(parent)
+            && (self.votes.get(&signer).and_then(|votes| votes.range(..rank).next_back()))
+                .is_none_or(|(last_rank, _)| *last_rank < parent.rank);
+        require_condition(continues_votes || is_learned, || {
             format!("validator {signer} voted at rank {rank} on an invalid certificate")
         })
     }
@@ -84,12 +84,11 @@ impl SignatureMonitor {
 
 #[cfg(test)]
 mod tests {
-    use wildgate_types::{ByteArray, Epoch, View};
+    use wildgate_types::{ByteArray, Epoch, Height, View};
 
     use super::*;
 
     const SIGNER: ValidatorIndex = ValidatorIndex(0);
-    const EPOCH_LENGTH: u32 = 4;
 
     fn create_child(parent: &VoteData) -> VoteData {
         let (height, rank) = (parent.height.get_next(), Rank { step: parent.rank.step + 1, ..parent.rank });
@@ -101,13 +100,13 @@ mod tests {
         let mut monitor = SignatureMonitor::default();
         votes.iter().for_each(|vote| monitor.check_vote(SIGNER, vote, Rank::default(), false).unwrap());
         let rank = Rank { view: View::new(Epoch(0), 1), step: 1 };
-        monitor.check_deferral(SIGNER, rank, &parent, EPOCH_LENGTH, Height(0)).is_ok()
+        monitor.check_deferral(SIGNER, rank, &parent).is_ok()
     }
 
     #[test]
-    fn deferral_requires_an_exact_own_vote_before_the_epoch_end() {
+    fn deferral_requires_an_exact_own_vote() {
         let chain: Vec<_> = std::iter::successors(Some(VoteData::default()), |vote| Some(create_child(vote)))
-            .take(5)
+            .take(4)
             .collect();
         assert!(chain[1..=3].iter().all(|&parent| may_defer(&chain[1..=3], parent)));
         assert!(
@@ -117,7 +116,6 @@ mod tests {
         let sibling = VoteData { block: ByteArray([9; 32]), rank: chain[3].rank, ..chain[2] };
         assert!(!may_defer(&[chain[1], chain[2], sibling], chain[2]), "the last vote is on another branch");
         assert!(!may_defer(&chain[3..=3], chain[2]), "the signer holds no shard of the parent");
-        assert!(!may_defer(&chain[1..=4], chain[4]), "the parent ends the epoch");
         assert!(!may_defer(&chain[1..=3], VoteData { rank: chain[3].rank, ..chain[2] }), "the rank is false");
         assert!(!may_defer(&[], VoteData { height: Height(0), ..chain[1] }), "the parent is not genesis");
     }

@@ -88,6 +88,8 @@ pub struct ClusterConfig {
     pub machine: Option<MachineConfig>,
     /// With `false`, the messages of the rules for speed are lost.
     pub has_fast_path: bool,
+    /// Leaders select learners however few the validators are.
+    pub has_forced_learners: bool,
 }
 
 impl ClusterConfig {
@@ -114,6 +116,7 @@ impl ClusterConfig {
             },
             machine: None,
             has_fast_path: true,
+            has_forced_learners: false,
         }
     }
 }

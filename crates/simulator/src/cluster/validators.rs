@@ -97,6 +97,9 @@ impl Cluster {
         if process.has_been_hostile {
             participant.mark_key_shared();
         }
+        if self.config.has_forced_learners {
+            participant.set_min_learner_network_size(0);
+        }
         participant.set_hostility(process.hostility.clone());
         (process.committed_height, process.is_repair_started) = (participant.get_chain().get_height(), false);
         process.start_height = self.checkers.agreement.get_height();
@@ -122,10 +125,14 @@ impl Cluster {
         let process = &mut self.validators[endpoint];
         let now = process.read_clock(self.network.now);
         let Some(participant) = &mut process.participant else { return };
+        if process.is_byzantine {
+            participant.disable_learners();
+        }
         if matches!(input, Input::Timer) && now.elapsed < participant.get_next_deadline() {
             let deadline = participant.get_next_deadline();
             return self.set_timer(endpoint, deadline);
         }
+        let is_bundle = matches!(input, Input::Message(_, Message::ProposalBundle(_)));
         let (output, deadline) = self.charge_handler(endpoint, |cluster| {
             let ValidatorProcess { participant, disk, .. } = &mut cluster.validators[endpoint];
             let participant = participant.as_mut().expect("the process is running");
@@ -136,6 +143,11 @@ impl Cluster {
         let participant = process.participant.as_ref().expect("the process is running");
         if !output.committed.is_empty() {
             self.checkers.check_chain(participant.get_chain());
+        }
+        for record in output.records.iter().filter(|_| is_bundle) {
+            if let LogRecord::Block(block) = record {
+                self.checkers.signatures.record_learned_block(process.index, block.build_vote_data());
+            }
         }
         let (height, start_height) = (participant.get_chain().get_height(), process.start_height);
         if participant.is_fresh() && height < start_height && !process.is_byzantine {
@@ -277,6 +289,12 @@ impl Cluster {
                         &proposal.block.build_vote_data(),
                         &process.disk,
                     );
+                }
+                Message::Timeout(timeout) => {
+                    let epoch_length = self.config.parameters.epoch_length;
+                    let verdict =
+                        self.checkers.epoch_proof.check_timeout(process.index, timeout, epoch_length);
+                    self.checkers.record_verdict(Invariant::Live, verdict);
                 }
                 _ => {}
             }

@@ -115,14 +115,7 @@ fn check_short_outage(seed: u64) {
 
 #[test]
 fn the_draws_of_a_short_outage_do_not_wait_for_idle_time() {
-    check_seeds(1, check_short_outage);
-}
-
-/// A known issue: about one seed in seven exceeds the p99 ratio of 1.5.
-#[test]
-#[should_panic(expected = "s against")]
-fn the_end_of_a_short_outage_keeps_the_p99_ratio_for_the_worst_seed() {
-    search_failing_seed(check_short_outage);
+    check_seeds(8, check_short_outage);
 }
 
 /// Runs `cluster` for 6 s, which is two rounds, and calls `send_flood` every 10 ms. Returns the beacon's pairing checks.

@@ -27,6 +27,9 @@ fn send_forged_chain(beacon_mode: BeaconMode, pause: Duration) -> Cluster {
     let mut config = build_machine_config(1, VALIDATOR_COUNT);
     config.parameters.beacon_mode = beacon_mode;
     let mut cluster = Cluster::new(config);
+    // Such a leader has no learners, so all validators vote for the forged chain's parent.
+    let leader = get_replica(&cluster, 0).get_leader();
+    cluster.mark_byzantine(leader);
     cluster.set_filter(|_, _, message| {
         let is_withheld = |rank: Rank| rank.view == View::default() && rank.step > LAST_HONEST_STEP;
         !matches!(message, Message::Proposal(proposal) if is_withheld(proposal.block.rank))
@@ -34,8 +37,6 @@ fn send_forged_chain(beacon_mode: BeaconMode, pause: Duration) -> Cluster {
     wait_for_height(&mut cluster, u64::from(LAST_HONEST_STEP) - 4);
     cluster.set_batch_interval(None);
     wait_for_height(&mut cluster, u64::from(LAST_HONEST_STEP) - 1);
-    let leader = get_leader(&cluster);
-    cluster.mark_byzantine(leader);
     let mut block = build_block(&cluster, leader, Rank { view: View::default(), step: LAST_HONEST_STEP + 1 });
     cut_power(&mut cluster, leader.to_usize()..leader.to_usize() + 1);
     while block.get_height().0 < cluster.get_config().parameters.epoch_length.into() {

@@ -67,8 +67,7 @@ impl Forger<'_> {
         recipients
             .retain(|&index| index == self.target.get_index() || self.generator.random_bool(probability));
         if !is_real && self.generator.random_ratio(9, 10) {
-            let is_deferrable = !vote.is_at_epoch_end(traffic.committee.get_parameters().epoch_length);
-            recipients.retain(|index| is_deferrable && traffic.last_votes.get(index) == Some(&vote.block));
+            recipients.retain(|index| traffic.last_votes.get(index) == Some(&vote.block));
         }
         recipients
     }
@@ -178,7 +177,14 @@ impl Forger<'_> {
         let proposal = Proposal { block, shards: Vec::new(), signature, timeout_certificate };
         let address_proposal = |recipient| {
             let shards = self.draw_shards(&sets, recipient);
-            (Peer::Validator(recipient), Message::Proposal(Proposal { shards, ..proposal.clone() }))
+            let proposal = Proposal { shards, ..proposal.clone() };
+            let is_bundled = self.generator.random_ratio(1, 12);
+            let message = if is_bundled {
+                Message::ProposalBundle(vec![proposal])
+            } else {
+                Message::Proposal(proposal)
+            };
+            (Peer::Validator(recipient), message)
         };
         recipients.into_iter().map(address_proposal).collect()
     }

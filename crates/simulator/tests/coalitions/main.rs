@@ -7,6 +7,7 @@ mod delays;
 mod forged_chain;
 mod forger;
 mod hidden_block;
+#[expect(dead_code, reason = "shared with other tests")]
 mod measurement;
 mod schedule_capture;
 mod stall_bounds;

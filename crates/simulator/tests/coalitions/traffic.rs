@@ -34,6 +34,8 @@ pub struct Traffic {
     timeouts: BTreeMap<View, Shares>,
     /// The validators that were sent their valid shard of each batch of a block.
     shard_holders: BTreeSet<(Digest, ValidatorIndex)>,
+    /// The validators that were sent a block in a bundle.
+    learners: BTreeSet<(Digest, ValidatorIndex)>,
 }
 
 impl Traffic {
@@ -51,6 +53,7 @@ impl Traffic {
             votes: BTreeMap::new(),
             timeouts: BTreeMap::new(),
             shard_holders: BTreeSet::new(),
+            learners: BTreeSet::new(),
         }
     }
 
@@ -58,6 +61,14 @@ impl Traffic {
         match (sender, message) {
             (Peer::Validator(sender), Message::Proposal(proposal)) => {
                 self.record_proposal(sender, recipient, proposal)
+            }
+            (Peer::Validator(sender), Message::ProposalBundle(proposals)) => {
+                for proposal in proposals {
+                    self.record_proposal(sender, recipient, proposal);
+                    let hash = proposal.block.compute_hash();
+                    self.last_votes.insert(recipient, hash);
+                    self.learners.insert((hash, recipient));
+                }
             }
             (Peer::Validator(sender), Message::Vote(vote)) => {
                 self.record_vote(sender, vote.data.block, vote.signature)
@@ -175,6 +186,19 @@ impl Traffic {
         Ok(())
     }
 
+    /// The hostile validators, the voters of the parent of `child`, and its learners that voted for `child`. For those,
+    /// the invariant `durable` checks that the parent and its shards were fsynced.
+    fn count_parent_holders(&self, child: &VoteData) -> usize {
+        let has_voted =
+            |hash, validator| self.votes.get(&hash).is_some_and(|votes| votes.contains_key(&validator));
+        let is_supporter = |&validator: &ValidatorIndex| {
+            validator.0 < self.hostile_count
+                || has_voted(child.parent, validator)
+                || (self.learners.contains(&(child.parent, validator)) && has_voted(child.block, validator))
+        };
+        self.committee.list_validators().filter(is_supporter).count()
+    }
+
     fn check_ancestors(&self, certified: &VoteData, committed: Option<VoteData>) -> Result<(), String> {
         let rank = certified.rank;
         if let Some(committed) = committed {
@@ -187,8 +211,11 @@ impl Traffic {
                 ));
             }
         }
-        if certified.height > Height(1) && self.find_certificate(certified.parent).is_none() {
-            return Err(format!("the parent of certified rank {rank} has fewer than n - 2f honest voters"));
+        if certified.height > Height(1) && self.count_parent_holders(certified) < self.committee.get_quorum()
+        {
+            return Err(format!(
+                "the parent of certified rank {rank} has fewer than n - 2f honest voters and learners"
+            ));
         }
         Ok(())
     }

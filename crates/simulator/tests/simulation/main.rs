@@ -5,6 +5,7 @@ mod checkpoints;
 mod draws;
 mod forged_views;
 mod grinding;
+mod learners;
 mod pacemaker;
 mod peer_input;
 mod random_forgeries;

@@ -37,7 +37,7 @@ fn claim_of_a_huge_height_starts_no_sync() {
         list_validators(0..7).into_iter().filter(|&index| index != get_leader(&cluster)).collect();
     let mut sync_info = get_replica(&cluster, others[0].to_usize()).build_sync_info();
     let vote = &mut sync_info.highest_certificate.vote;
-    (vote.height, vote.rank.step) = (Height(1 << 60), u32::MAX);
+    (vote.block, vote.height, vote.rank.step) = (Default::default(), Height(1 << 60), u32::MAX);
     let response = SyncResponse { committed: None, uncommitted: Vec::new(), sync_info: sync_info.clone() };
     for (forger, claim) in [
         (others[0], Message::SyncInfo(sync_info.clone())),

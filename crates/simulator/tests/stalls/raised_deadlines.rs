@@ -205,10 +205,11 @@ fn check_forgeries_behind_probes(seed: u64, forger_count: usize) {
         coalition.set_policy(|_, _| true);
         1
     });
-    assert!(
-        coalition.get_max_base_timeout() > 3 * coalition.cluster.get_config().tuning.block_interval,
-        "seed {seed}"
-    );
+    let rejected_count = coalition.cluster.build_statistics().rejected_messages as usize;
+    assert!(rejected_count >= HOSTILE_COUNT * list_honest().len() * 9 / 10, "seed {seed}: {rejected_count}");
+    // Checks of all forgeries on arrival raise it to over 300 ms.
+    let base_timeout = coalition.get_max_base_timeout();
+    assert!(base_timeout < 200 * MILLISECOND, "seed {seed}: {base_timeout:?}");
     coalition.assert_service(&format!("{forger_count} forgeries behind each probe, unpadded"), BOUNDS);
     // Each member can forge once a minute.
     coalition.cluster.run_for((60 * SECOND).saturating_sub(coalition.get_elapsed_time()));
