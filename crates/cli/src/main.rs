@@ -22,8 +22,12 @@ mod user_command;
 use std::process::ExitCode;
 
 use clap::Parser;
+use wildgate_node::allocator::Allocator;
 use wildgate_node::process_limits::{describe_thread_failure, explain_process_limit};
 use wildgate_node::working_directory::expand_working_directory;
+
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
 
 /// A BFT testnet with hostile validators and a faulty randomness beacon
 #[derive(Parser)]

@@ -2,6 +2,7 @@
 //!
 //! Each role exposes `fn run_<role>(context: NodeContext) -> RoleFuture`, whose future ends only on a fatal error.
 
+pub mod allocator;
 mod app_recorder;
 pub mod boot_id;
 pub mod data_dir;

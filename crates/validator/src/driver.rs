@@ -14,6 +14,7 @@ use wildgate_adversary::Participant;
 use wildgate_consensus::{
     ChainState, Envelope, GroupCommit, Input, Now, Output, Phase, ReplicaConfig, Restored,
 };
+use wildgate_node::allocator::run_with_free_lists;
 use wildgate_node::heap::trim_heap;
 use wildgate_node::timing_log;
 use wildgate_node::{
@@ -150,7 +151,7 @@ impl Driver {
             let (validator, (client, server)) = (self.validator.clone(), create_fsync_channel());
             let run_follower = || {
                 self.fsync_client = Some(client);
-                let result = self.run_role(false);
+                let result = run_with_free_lists(|| self.run_role(false));
                 self.fsync_client = None;
                 result
             };
