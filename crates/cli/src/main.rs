@@ -8,6 +8,7 @@ mod blocking_stream;
 mod command_reaper;
 mod commands;
 mod gateway_arguments;
+mod huge_pages;
 mod init_process;
 mod job_control;
 mod json_lines;

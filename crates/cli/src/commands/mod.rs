@@ -181,6 +181,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Supervise(arguments) => {
             internal::close_inherited_descriptors()?;
             wildgate_node::heap::configure_supervisor_heap();
+            crate::huge_pages::collapse_code_pages();
             block_on(internal::run_supervisor(arguments))
         }
         Command::Rendezvous(arguments) => {
