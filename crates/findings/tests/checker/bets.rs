@@ -492,3 +492,22 @@ fn scope_is_found_beside_a_key_that_serde_json_reserves() {
     trace.save_records(None, &["other", "first"].map(|hand| create_bet("t", create_data(hand))));
     assert_eq!(trace.exit_app(), [(Proven, BetAfterDraw, vec![0, 2])]);
 }
+
+/// An overloaded gateway reads every request late. Comparing each with the pending draws of its keys would take minutes.
+#[test]
+fn late_requests_on_a_key_with_thousands_of_pending_draws_take_linear_time() {
+    let mut trace = Trace::new();
+    trace.save_records(None, &Vec::from_iter((0..8_000).map(|index| create_draw(&index.to_string(), 9))));
+    let request = Request { max_age_us: 300_000, ..trace.create_write(None, &create_bets(&[1; 100])) };
+    let mut checker = wildgate_findings::Checker::new(trace.settings.clone(), 1);
+    let mut measure_entries = |trace: &mut Trace| {
+        let start_time = std::time::Instant::now();
+        trace.entries.drain(..).for_each(|entry| checker.push_entry(entry));
+        checker.advance_watermark(trace.now_us);
+        start_time.elapsed()
+    };
+    measure_entries(&mut trace);
+    (0..2_000).for_each(|_| _ = trace.send_request(request.clone()));
+    let duration = measure_entries(&mut trace);
+    assert!(duration.as_secs() < 5, "duration is {duration:?}");
+}

@@ -13,7 +13,7 @@ mod writes;
 
 use std::collections::BTreeSet;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
 use self::bets::Bet;
@@ -54,6 +54,8 @@ pub(super) struct DrawTable {
     unlocated: HashMap<u64, UnlocatedDraws>,
     /// The bets that may precede the `expired_ready_us` of their scope.
     old_bets: Vec<Bet>,
+    /// The writes of the bets in `draws` and `unlocated`.
+    bet_write_ids: HashSet<u64>,
     overlaps: Vec<Overlap>,
     /// The positions of the draws.
     pending_by_round: HashMap<u64, Vec<u64>>,
@@ -127,6 +129,9 @@ impl DrawTable {
             });
             !write_ids.is_empty()
         });
+        let bets = self.draws.list_draws().flat_map(|draw| &draw.get_details().bets);
+        let bets = bets.chain(self.unlocated.values().flat_map(|unlocated| &unlocated.bets));
+        self.bet_write_ids = bets.map(|bet| bet.record.write.id).collect();
     }
 
     pub fn count_history_items(&self) -> usize {

@@ -34,7 +34,9 @@ impl DrawTable {
         }
         // A gateway records the attempts of its pause when that ends, by when a retry may be saved elsewhere.
         let time_us = exchange.arrival.earliest_us;
-        if time_us.saturating_add(ARRIVAL_TOLERANCE_US) < exchange.time_us {
+        if time_us.saturating_add(ARRIVAL_TOLERANCE_US) < exchange.time_us
+            && self.bet_write_ids.contains(&exchange.write_id)
+        {
             let scopes = exchange.list_records().iter().filter_map(identify_scope);
             for position in scopes.flat_map(|scope| self.scopes.list_positions(scope, time_us)) {
                 let details = self.draws.get_draw_mut(position).and_then(|draw| draw.details.as_mut());
@@ -138,6 +140,7 @@ impl DrawTable {
             None => unlocated.map(|unlocated| &mut unlocated.bets),
         };
         if let Some(bets) = bets {
+            self.bet_write_ids.insert(logger.saved.exchange.write_id);
             bets.push(Bet { record: logger.log_record(index, position), timing });
         }
     }
