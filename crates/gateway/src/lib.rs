@@ -8,7 +8,6 @@
 
 mod activity;
 mod admission;
-mod copy_server;
 mod divergence;
 mod history;
 mod http_threads;

@@ -10,10 +10,10 @@ use wildgate_client::shards::{
     CopyRequest, HeightShards, PayloadRequest, PeerRequest, RequestQueue, ShardRequest,
 };
 use wildgate_node::{ThreadPriority, lower_thread_priority};
-use wildgate_payload::SingleShardEncoder;
-use wildgate_types::{Message, Peer, StoredPayload};
+use wildgate_payload::{SingleShardEncoder, encode_excerpt};
+use wildgate_types::{Blob, Message, Peer, StoredPayload};
 
-use crate::copy_server::CopyServer;
+use crate::local_log::LocalLog;
 use crate::repair_pacer::RepairPacer;
 use crate::state::Gateway;
 
@@ -59,10 +59,10 @@ fn start_server<Request: PeerRequest + Send + 'static>(
 
 pub(crate) async fn serve_shards(gateway: Arc<Gateway>) -> anyhow::Result<()> {
     let (sender, mut responses) = mpsc::channel(MAX_UNSENT_RESPONSE_COUNT);
-    let (log, mut copy_server) = (gateway.log.clone(), CopyServer::default());
+    let log = gateway.log.clone();
     let reads = start_server("gateway-copies", ThreadPriority::Read, sender.clone(), move |queue| {
         let request: PayloadRequest = queue.wait_for_request();
-        (request.peer, copy_server.build_response(&log, &request))
+        (request.peer, request.build_response(read_copy(&log, &request).unwrap_or_default()))
     })?;
     let (thread_gateway, mut pacer) = (gateway.clone(), RepairPacer::new(Instant::now()));
     let serve_repair = move |queue: &SharedQueue<ShardRequest>| {
@@ -83,6 +83,16 @@ pub(crate) async fn serve_shards(gateway: Arc<Gateway>) -> anyhow::Result<()> {
         // Sending locks the connection, so a preempted thread of low priority would hold up the client.
         let (peer, response) = responses.recv().await.context("the serving threads have stopped")?;
         gateway.client.get_transport().send(peer, &response);
+    }
+}
+
+/// The log has only payloads that this gateway has sealed or has verified in full, so a validator that gets one need
+/// not encode its shards again. See `journal/validator-reads.md`.
+fn read_copy(log: &LocalLog, request: &PayloadRequest) -> Option<Blob> {
+    let payload = log.read_payload(request.height, request.batch_index as usize)?;
+    match &request.excerpt {
+        Some(indexes) => encode_excerpt(&payload, indexes.start as usize..indexes.end as usize),
+        None => Some(payload),
     }
 }
 

@@ -1,6 +1,7 @@
 //! What the gateway's tasks and routes share, and its account of itself.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
@@ -100,6 +101,15 @@ impl LogSource for Gateway {
             batch
                 .map_err(|error| Problem::create_unavailable(expand_working_directory(&format!("{error:#}"))))
         })
+    }
+
+    fn decode_stored_range(
+        &self,
+        height: Height,
+        batch_index: usize,
+        indexes: Range<usize>,
+    ) -> Option<DecodedBatch> {
+        DecodedBatch::from_verified_range(&self.log.read_payload(height, batch_index)?, indexes)
     }
 
     fn has_batch(&self, height: Height, batch_index: usize) -> bool {

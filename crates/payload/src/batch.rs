@@ -9,7 +9,7 @@ use wildgate_types::merkle::{MerkleTree, hash_leaf};
 use wildgate_types::{BatchHeader, BatchNumber, Blob, Committee, Digest, ProducerId, StoredPayload};
 
 use crate::erasure::{build_shard_tree, encode_shards, hash_shards};
-use crate::layout::{Content, decode_payload, encode_payload};
+use crate::layout::{CompressedPayload, Content, GROUP_DEPTH, encode_payload};
 use crate::{LabelFilter, MAX_BATCH_CONTENT_BYTES, RecordFields, Request, RequestSpan};
 
 /// What every position of a batch reads as if its writer's shards do not decode to its header.
@@ -88,14 +88,15 @@ fn seal_with_code(
         requests.iter().map(Request::count_bytes).sum(),
         MAX_BATCH_CONTENT_BYTES,
     )?;
-    let payload = Blob::from(encode_payload(requests));
+    let record_tree = MerkleTree::new(list_records().map(|record| record.leaf_hash).collect());
+    let payload = Blob::from(encode_payload(requests, record_tree.get_level(GROUP_DEPTH)));
     check_limit("compressed bytes", payload.len(), MAX_BATCH_PAYLOAD_BYTES)?;
     let (shard_tree, shards) = encode(&payload);
     Ok(SealedPayload {
         payload,
         shards,
         shard_tree,
-        records_root: MerkleTree::new(list_records().map(|record| record.leaf_hash).collect()).get_root(),
+        records_root: record_tree.get_root(),
         record_count: record_count as u32,
         draw_count: list_records().filter(|record| record.draw_round.is_some()).count() as u32,
     })
@@ -139,9 +140,12 @@ fn decode_with_tree(
 
 fn verify_records(header: &BatchHeader, payload: &[u8]) -> DecodedBatch {
     let batch = DecodedBatch::from_verified_payload(header, payload);
-    let is_valid = !batch.is_placeholder()
-        && batch.has_canonical_records()
-        && batch.build_tree().get_root() == header.records_root;
+    let group_roots = CompressedPayload::parse_payload(payload).and_then(|payload| payload.group_roots);
+    let is_valid = !batch.is_placeholder() && batch.has_canonical_records() && {
+        let tree = batch.build_tree();
+        tree.get_root() == header.records_root
+            && group_roots.is_none_or(|roots| roots == tree.get_level(GROUP_DEPTH))
+    };
     DecodedBatch { content: batch.content.filter(|_| is_valid), ..batch }
 }
 
@@ -157,11 +161,22 @@ impl DecodedBatch {
     /// An empty `payload` gives placeholders, so that is how a local copy stores them.
     pub fn from_verified_payload(header: &BatchHeader, payload: &[u8]) -> Self {
         let record_count = header.record_count as usize;
-        let content = decode_payload(payload).filter(|content| {
+        let content = CompressedPayload::parse_payload(payload)
+            .and_then(|payload| payload.decode_content(0..usize::MAX));
+        let content = content.filter(|content| {
             content.offsets.len() == record_count + 1
                 && content.draw_indexes.len() == header.draw_count as usize
         });
         Self { record_count, content }
+    }
+
+    /// Like `from_verified_payload`, for only the records at `indexes`, as a batch without requests. `None` for placeholders.
+    pub fn from_verified_range(payload: &[u8], indexes: Range<usize>) -> Option<Self> {
+        let content = CompressedPayload::parse_payload(payload)?.decode_content(indexes)?;
+        Some(Self {
+            record_count: content.offsets.len() - 1,
+            content: Some(Content { requests: Vec::new(), ..content }),
+        })
     }
 
     /// A batch without requests; `None` unless all `records` are canonical.

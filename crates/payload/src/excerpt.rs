@@ -6,42 +6,36 @@ use wildgate_types::merkle::{MerkleTree, compute_root, hash_leaf};
 use wildgate_types::{BatchHeader, Blob, Digest, encode_value};
 
 use crate::DecodedBatch;
+use crate::layout::{CompressedPayload, GROUP_DEPTH, GROUP_RECORD_COUNT};
 
 /// Beyond this, the paths take longer to verify than a typical batch.
 pub const MAX_EXCERPT_RECORD_COUNT: usize = 64;
-/// A power of two, so that each group of this many records is a subtree.
-const GROUP_RECORD_COUNT: usize = 32;
 
 /// Each record's text and path.
 type Excerpt = Vec<(Blob, Vec<Digest>)>;
 
-/// The upper levels of a batch's tree of records: 2 bytes per record. With it, a path takes the hashes of one group.
-pub struct GroupTree(MerkleTree);
-
-fn build_subtree(batch: &DecodedBatch, group_index: usize) -> MerkleTree {
-    let start = group_index * GROUP_RECORD_COUNT;
-    MerkleTree::new(batch.list_range(start..start + GROUP_RECORD_COUNT).map(hash_leaf).collect())
-}
-
-impl GroupTree {
-    pub fn new(batch: &DecodedBatch) -> Self {
-        let group_indexes = 0..batch.count_records().div_ceil(GROUP_RECORD_COUNT);
-        Self(MerkleTree::new(group_indexes.map(|index| build_subtree(batch, index).get_root()).collect()))
-    }
-
-    /// The records at `indexes` of this tree's `batch`, up to its end and to `MAX_EXCERPT_RECORD_COUNT`.
-    pub fn encode_excerpt(&self, batch: &DecodedBatch, indexes: Range<usize>) -> Blob {
-        let (mut excerpt, mut subtree) = (Excerpt::new(), MerkleTree::default());
-        for (index, record) in indexes.clone().zip(batch.list_range(indexes)).take(MAX_EXCERPT_RECORD_COUNT) {
-            let (group_index, leaf_index) = (index / GROUP_RECORD_COUNT, index % GROUP_RECORD_COUNT);
-            if excerpt.is_empty() || leaf_index == 0 {
-                subtree = build_subtree(batch, group_index);
-            }
-            let path = [subtree.build_path(leaf_index), self.0.build_path(group_index)].concat();
-            excerpt.push((record.to_vec().into(), path));
+/// The records at `indexes` of a verified `payload`, up to its end and to `MAX_EXCERPT_RECORD_COUNT`. `None` for placeholders.
+pub fn encode_excerpt(payload: &[u8], indexes: Range<usize>) -> Option<Blob> {
+    let indexes = indexes.start..indexes.end.min(indexes.start.saturating_add(MAX_EXCERPT_RECORD_COUNT));
+    let group_roots = CompressedPayload::parse_payload(payload)?.group_roots;
+    // Only whole groups have subtrees, and without their roots the paths need all records.
+    let decoded_indexes = match group_roots {
+        Some(_) => {
+            indexes.start - indexes.start % GROUP_RECORD_COUNT
+                ..indexes.end.checked_next_multiple_of(GROUP_RECORD_COUNT)?
         }
-        encode_value(&excerpt).into()
-    }
+        None => 0..usize::MAX,
+    };
+    let first_index = decoded_indexes.start;
+    let batch = DecodedBatch::from_verified_range(payload, decoded_indexes)?;
+    let (lower_tree, upper_tree) = (batch.build_tree(), group_roots.map(MerkleTree::new));
+    let encode_record = |index: usize| {
+        let record = batch.get_record(index - first_index)?.to_vec().into();
+        let Some(upper_tree) = &upper_tree else { return Some((record, lower_tree.build_path(index))) };
+        let lower_path = lower_tree.build_partial_path(index - first_index, GROUP_DEPTH);
+        Some((record, [lower_path, upper_tree.build_path(index / GROUP_RECORD_COUNT)].concat()))
+    };
+    Some(encode_value(&indexes.map_while(encode_record).collect::<Excerpt>()).into())
 }
 
 /// The records at `indexes` of the batch with `header`, as a batch of their own. `None` unless `bytes` has exactly

@@ -22,7 +22,7 @@ pub use body::parse_request_body;
 pub use erasure::{
     RestoreError, SingleShardEncoder, encode_shards, expand_batch, rebuild_shard, restore_payload,
 };
-pub use excerpt::{GroupTree, MAX_EXCERPT_RECORD_COUNT, decode_excerpt};
+pub use excerpt::{MAX_EXCERPT_RECORD_COUNT, decode_excerpt, encode_excerpt};
 pub use filter::{Label, LabelFilter, list_indexed_prefixes, read_labels};
 pub use json_text::JsonText;
 pub use layout::{MAX_BATCH_CONTENT_BYTES, Request, RequestSpan, hash_records};

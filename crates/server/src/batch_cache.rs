@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -20,6 +21,8 @@ use crate::loaded_batch::LoadedBatch;
 const MAX_CACHED_BATCH_COUNT: usize = 128;
 /// Long enough for a reader to request its next page.
 const CACHE_LIFETIME: Duration = Duration::from_secs(3);
+/// A read of one frame costs about as much as this many bytes of a whole payload.
+const PARTIAL_READ_BYTES: u32 = 32 << 10;
 
 pub(crate) struct BatchLocation {
     pub height: Height,
@@ -34,11 +37,23 @@ pub(crate) struct BatchLocation {
 pub(crate) struct BatchSlot {
     pub location: BatchLocation,
     batch: OnceCell<Arc<LoadedBatch>>,
+    partial_read_count: AtomicU32,
     /// The error of the latest failed load.
     failure: watch::Sender<Option<Problem>>,
 }
 
 impl BatchSlot {
+    pub fn is_loaded(&self) -> bool {
+        self.batch.initialized()
+    }
+
+    /// Whether the next reader of a few records is to decompress only their frame. Once such reads have cost as much as
+    /// the whole batch, its further readers share that.
+    pub fn reserve_partial_read(&self) -> bool {
+        self.partial_read_count.fetch_add(1, Ordering::Relaxed)
+            < self.location.header.payload_size / PARTIAL_READ_BYTES
+    }
+
     pub fn watch_failure(&self) -> FailureWatch {
         FailureWatch(self.failure.subscribe())
     }
@@ -110,7 +125,12 @@ impl BatchCache {
             tokio::spawn(expire_entries(self.state.clone()));
         }
         let entry = state.entries.entry(location.positions.start).or_insert_with(|| CacheEntry {
-            slot: Arc::new(BatchSlot { location, batch: OnceCell::new(), failure: watch::Sender::default() }),
+            slot: Arc::new(BatchSlot {
+                location,
+                batch: OnceCell::new(),
+                partial_read_count: AtomicU32::new(0),
+                failure: watch::Sender::default(),
+            }),
             use_time: Instant::now(),
         });
         let slot = entry.slot.clone();
@@ -120,7 +140,7 @@ impl BatchCache {
 
     /// Whether `load_batch` would wait for other nodes.
     pub fn needs_fetch(&self, slot: &BatchSlot) -> bool {
-        !slot.batch.initialized() && !self.source.has_batch(slot.location.height, slot.location.batch_index)
+        !slot.is_loaded() && !self.source.has_batch(slot.location.height, slot.location.batch_index)
     }
 
     pub async fn load_batch(&self, slot: &BatchSlot) -> Result<Arc<LoadedBatch>, Problem> {

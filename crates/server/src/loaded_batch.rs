@@ -5,7 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use either::Either;
 use wildgate_payload::{DecodedBatch, LabelFilter};
-use wildgate_types::{Height, Position};
+use wildgate_types::merkle::MerkleTree;
+use wildgate_types::{Digest, Height, Position};
 
 use crate::label_table::{LabelTable, TABLE_BYTES_PER_RECORD};
 
@@ -24,6 +25,7 @@ pub(crate) struct LoadedBatch {
     pub records: Arc<DecodedBatch>,
     search_count: AtomicUsize,
     label_table: OnceLock<LabelTable>,
+    tree: OnceLock<MerkleTree>,
 }
 
 impl LoadedBatch {
@@ -34,12 +36,20 @@ impl LoadedBatch {
             records,
             search_count: AtomicUsize::new(0),
             label_table: OnceLock::new(),
+            tree: OnceLock::new(),
         }
     }
 
     /// Includes the label table, whether or not it is built.
     pub fn count_bytes(&self) -> usize {
-        self.records.count_bytes() + self.records.count_records() * TABLE_BYTES_PER_RECORD
+        let tree_bytes_per_record = self.tree.get().map_or(0, |_| 2 * size_of::<Digest>());
+        self.records.count_bytes()
+            + self.records.count_records() * (TABLE_BYTES_PER_RECORD + tree_bytes_per_record)
+    }
+
+    /// The Merkle path of the record at `index`. The first call hashes the whole batch.
+    pub fn build_path(&self, index: usize) -> Vec<Digest> {
+        self.tree.get_or_init(|| self.records.build_tree()).build_path(index)
     }
 
     /// The index in this batch of the first record at or after `position`.

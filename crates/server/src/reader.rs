@@ -160,14 +160,23 @@ impl ReadState {
         let BatchLocation { height, batch_index, header, positions } = &slot.location;
         let start = position.0.saturating_sub(positions.start.0) as usize;
         let indexes = start..start.saturating_add(record_count).min(header.record_count as usize);
-        if self.access == BatchAccess::Remote
-            && record_count <= MAX_EXCERPT_RECORD_COUNT.min(header.record_count as usize / MIN_EXCERPT_RATIO)
-            && self.cache.needs_fetch(slot)
-            && let Some(records) = self.source.load_excerpt(*height, *batch_index, header, indexes).await?
-        {
-            return Ok(Arc::new(LoadedBatch::new(*height, position.max(positions.start), Arc::new(records))));
+        let is_small =
+            record_count <= MAX_EXCERPT_RECORD_COUNT.min(header.record_count as usize / MIN_EXCERPT_RATIO);
+        let records = if !is_small || slot.is_loaded() {
+            None
+        } else if self.access == BatchAccess::Remote && self.cache.needs_fetch(slot) {
+            self.source.load_excerpt(*height, *batch_index, header, indexes).await?
+        } else if slot.reserve_partial_read() {
+            self.source.decode_stored_range(*height, *batch_index, indexes)
+        } else {
+            None
+        };
+        match records {
+            Some(records) => {
+                Ok(Arc::new(LoadedBatch::new(*height, position.max(positions.start), Arc::new(records))))
+            }
+            None => self.load_batch(slot).await,
         }
-        self.load_batch(slot).await
     }
 
     /// A response that counts against the budget.
@@ -280,6 +289,28 @@ mod tests {
 
     use super::*;
     use crate::test_log::TestLog;
+
+    #[tokio::test]
+    async fn large_batch_is_decompressed_whole_only_after_several_lookups() {
+        let ((log, reader), mut rng) = (TestLog::create_reader(), rand::rngs::SmallRng::seed_from_u64(1));
+        let texts = Vec::from_iter(
+            (0..20_000).map(|_| format!(r#"{{"kind":"bet","data":{}}}"#, rng.random::<u64>())),
+        );
+        log.append_batch(texts.clone());
+        let (slot, mut load_counts) = (reader.locate_batch_at(Position(0)).await.unwrap(), Vec::new());
+        for position in (63..20_000).step_by(1_000).map(Position) {
+            let batch = reader.load_records(&slot, position, 2).await.ok().unwrap();
+            let index = batch.find_index(position);
+            assert!(
+                batch
+                    .records
+                    .list_range(index..index + 2)
+                    .eq(texts[position.0 as usize..][..2].iter().map(String::as_bytes))
+            );
+            load_counts.push(log.load_count.load(std::sync::atomic::Ordering::Relaxed));
+        }
+        assert_eq!((load_counts[3], load_counts.last()), (0, Some(&1)));
+    }
 
     #[tokio::test]
     async fn each_position_is_found_among_empty_small_and_large_blocks() {

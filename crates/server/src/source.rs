@@ -34,6 +34,16 @@ pub trait LogSource: History + Send + Sync + 'static {
         Box::pin(std::future::ready(Ok(None)))
     }
 
+    /// Only the records at `indexes` of that batch, if the node stores its payload.
+    fn decode_stored_range(
+        &self,
+        _height: Height,
+        _batch_index: usize,
+        _indexes: Range<usize>,
+    ) -> Option<DecodedBatch> {
+        None
+    }
+
     /// Whether `load_batch` needs no other node for this batch.
     fn has_batch(&self, _height: Height, _batch_index: usize) -> bool {
         false

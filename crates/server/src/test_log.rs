@@ -110,6 +110,15 @@ impl LogSource for TestLog {
         })
     }
 
+    fn decode_stored_range(
+        &self,
+        height: Height,
+        _: usize,
+        indexes: std::ops::Range<usize>,
+    ) -> Option<DecodedBatch> {
+        DecodedBatch::from_verified_range(&self.blocks.lock()[height.0 as usize - 1].1, indexes)
+    }
+
     fn has_batch(&self, height: Height, _: usize) -> bool {
         *self.damaged_height.lock() != Some(height)
     }

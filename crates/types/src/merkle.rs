@@ -83,9 +83,19 @@ impl MerkleTree {
         self.levels.last().and_then(|level| level.first()).copied().unwrap_or_else(|| hash_parts(&[]))
     }
 
+    /// The roots of the subtrees of `2^depth` leaves.
+    pub fn get_level(&self, depth: usize) -> &[Digest] {
+        self.levels.get(depth).or(self.levels.last()).map_or(&[], Vec::as_slice)
+    }
+
     /// The sibling hashes of leaf `index`, from the leaf up.
     pub fn build_path(&self, index: usize) -> Vec<Digest> {
-        let levels = self.levels.iter().enumerate();
+        self.build_partial_path(index, self.levels.len())
+    }
+
+    /// The part of that path within the leaf's subtree of `2^depth` leaves.
+    pub fn build_partial_path(&self, index: usize, depth: usize) -> Vec<Digest> {
+        let levels = self.levels.iter().take(depth).enumerate();
         levels.filter_map(|(depth, level)| level.get((index >> depth) ^ 1).copied()).collect()
     }
 }

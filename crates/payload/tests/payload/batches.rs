@@ -166,34 +166,85 @@ fn an_altered_copy_gives_the_signed_records_or_none() {
     }
 }
 
+/// 200 records in four groups, of which each but the last fills a frame.
+fn seal_grouped_batch(committee: &Committee) -> (BatchHeader, SealedPayload, DecodedBatch) {
+    let parse_record =
+        |index| Record::parse_json(format!(r#"{{"kind":"a","data":"{index:01100}"}}"#).as_bytes()).unwrap();
+    let (header, sealed) = seal_requests(
+        committee,
+        &[Request { idempotency_key: None, records: (0..200).map(parse_record).collect() }],
+    );
+    let batch = decode_batch(committee, &header, &sealed.payload);
+    assert!(sealed.payload[0] == 2 && !batch.is_placeholder());
+    (header, sealed, batch)
+}
+
+#[test]
+fn an_excerpt_decompresses_only_the_frames_of_its_records() {
+    let (header, sealed, _) = seal_grouped_batch(&create_committee(4, 1));
+    let mut payload = sealed.payload.to_vec();
+    // The bit stream of the last frame then lacks its end mark.
+    *payload.last_mut().unwrap() = 0;
+    assert!(DecodedBatch::from_verified_payload(&header, &payload).is_placeholder());
+    assert!(decode_excerpt(&header, 120..130, &encode_excerpt(&payload, 120..130).unwrap()).is_some());
+    assert!(encode_excerpt(&payload, 199..200).is_none());
+}
+
+#[test]
+fn an_altered_grouped_payload_gives_placeholders_or_the_same_records_and_paths() {
+    let (header, sealed, expected) = seal_grouped_batch(&create_committee(4, 1));
+    let list_excerpts = |payload: &[u8]| {
+        [0..1, 100..164, 199..300, 300..301, usize::MAX - 1..usize::MAX]
+            .map(|indexes| encode_excerpt(payload, indexes))
+    };
+    for index in 0..sealed.payload.len() {
+        let mut altered = sealed.payload.to_vec();
+        altered[index] ^= 1;
+        let excerpts = list_excerpts(&altered);
+        if let Some(batch) = decode_copy(&header, &altered) {
+            assert!(batch.list_records().eq(expected.list_records()), "index {index}");
+            assert_eq!(excerpts, list_excerpts(&sealed.payload), "index {index}");
+        }
+        assert!(decode_copy(&header, &sealed.payload[..index]).is_none(), "index {index}");
+    }
+}
+
 #[test]
 fn an_excerpt_decodes_only_unaltered_and_at_its_own_indexes() {
     let committee = create_committee(4, 1);
-    for record_count in [1, 31, 32, 33, 64, 97, 200] {
+    for (record_count, padding_bytes) in
+        [1, 31, 63, 64, 65, 97, 200].into_iter().flat_map(|count| [(count, 0), (count, 1_100)])
+    {
         let parse_record = |index| {
             let draw = if index % 3 == 0 {
                 r#","draw":{"id":"a","round":9,"type":"shuffle","size":6,"count":2}"#
             } else {
                 ""
             };
-            Record::parse_json(format!(r#"{{"kind":"a","data":{index}{draw}}}"#).as_bytes()).unwrap()
+            let padding = "x".repeat(padding_bytes);
+            Record::parse_json(format!(r#"{{"kind":"a","data":"{index}{padding}"{draw}}}"#).as_bytes())
+                .unwrap()
         };
         let request =
             Request { idempotency_key: None, records: (0..record_count).map(parse_record).collect() };
         let (header, sealed) = seal_requests(&committee, &[request]);
         let batch = decode_batch(&committee, &header, &sealed.payload);
-        let tree = GroupTree::new(&batch);
         for start in 0..record_count {
             let indexes = start..record_count.min(start + 1 + start % MAX_EXCERPT_RECORD_COUNT);
-            let bytes = tree.encode_excerpt(&batch, indexes.clone());
+            let bytes = encode_excerpt(&sealed.payload, indexes.clone()).unwrap();
             let excerpt = decode_excerpt(&header, indexes.clone(), &bytes).unwrap();
             assert!(excerpt.list_records().eq(batch.list_range(indexes.clone())));
             let draw_indexes = excerpt.list_draw_indexes().map(|index| start + index);
             assert!(draw_indexes.eq(indexes.clone().filter(|index| index % 3 == 0)));
+            let range = DecodedBatch::from_verified_range(&sealed.payload, indexes.clone()).unwrap();
+            assert!(
+                range.list_records().eq(excerpt.list_records())
+                    && range.list_draw_indexes().eq(excerpt.list_draw_indexes())
+            );
             assert!(decode_excerpt(&header, start + 1..indexes.end + 1, &bytes).is_none());
             assert!(decode_excerpt(&header, start..indexes.end + 1, &bytes).is_none());
         }
-        let bytes = tree.encode_excerpt(&batch, 0..1);
+        let bytes = encode_excerpt(&sealed.payload, 0..1).unwrap();
         for index in 0..bytes.len() {
             let mut altered = bytes.to_vec();
             altered[index] ^= 1;

@@ -49,7 +49,7 @@ async fn read_proof(reader: ReadState, position: Position) -> Result<Response, R
     reader.schedule_read(ReadSize::Small, read).await
 }
 
-/// Hashes the whole batch and verifies certificates, so it must not run on a thread that votes or sends receipts.
+/// May hash the whole batch and verifies certificates, so it must not run on a thread that votes or sends receipts.
 fn build_proof(reader: &ReadState, batch: &LoadedBatch, position: Position) -> Result<RecordProof, Problem> {
     let index = batch.find_index(position);
     let record =
@@ -69,7 +69,7 @@ fn build_proof(reader: &ReadState, batch: &LoadedBatch, position: Position) -> R
         position,
         height: batch.height,
         record: String::from_utf8_lossy(edited.as_deref().unwrap_or(record)).into_owned(),
-        path: batch.records.build_tree().build_path(index),
+        path: batch.build_path(index),
         segment: encode_value(&segment),
         draw: build_draw_proof(reader, batch, index),
     })
