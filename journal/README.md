@@ -51,6 +51,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [vote-scheme](vote-scheme.md): Votes on BN254, MACs for batches, and the trial of Ed25519 votes
 - [validator-hot-path](validator-hot-path.md): The voting thread, priorities and the fixed link address
 - [validator-resources](validator-resources.md): What is left in a validator's CPU time, memory, disk operations and launch
+- [cost-of-a-vote](cost-of-a-vote.md): The cache lines of a vote, free lists and huge pages
 - [sandboxes](sandboxes.md): Running under gVisor and with inherited process state
 - [fsync-method](fsync-method.md): How a vote is made durable
 - [allocator](allocator.md): The allocator and the release profile

@@ -1,0 +1,53 @@
+# The cost of a vote
+
+## Problem
+
+The block interval follows the validators' CPU time per block. With game traffic on one core that was 47 ms, where a program whose 100 processes only receive,
+fsync, sign and reply (the floor) takes 11 ms. [Earlier work](validator-resources.md) had found no change worth more than 2%, from profiles alone.
+
+## Method
+
+All figures are from a 32-core Xeon virtual machine (Emerald Rapids, Linux 7.3, ext4 without a journal) whose other cores were compiling. It has no hardware counters.
+
+- **Two builds ran at the same time on the same two cores**, healthy, with game traffic at an interval of 100 ms, while `perf` sampled those cores. The figures are the voting threads' samples.
+  Two copies of one build agreed within 0.2% in total, and within 5% in each part. The signature, which no change touched, served as a control.
+- **A tracer single-stepped one vote** with `ptrace`, decoded each instruction's operands, and charged every first use of a cache line or a page to the call stack.
+
+| One vote, before | Count |
+|---|---|
+| Instructions | 250,000 to 310,000, of which the signature 180,000 to 220,000 |
+| Cache lines of code and constants, which the processes share | 2,400, on 225 pages |
+| Cache lines of the heap; of the stack | 990 to 1,720, on 70 pages; 580, on 15 |
+| Passes over the shard in memory of its own | 5, and 2 to 4 more on average to move the log's tail |
+| Allocations | 36 |
+| System calls; sleeps | 5; 3.5 |
+
+So outside the signature a vote executes only 80,000 instructions, and took 130 µs for them.
+
+## What was kept
+
+| Change | Voting threads | Memory (PSS) |
+|---|---|---|
+| Decrypt and decode in the read buffer, and store raw keys; encode into a tail that never moves; signer bitmaps without an allocation. Timed together. | -3.5%: the cipher -30%, the allocator -17%, copies -9% | -22 MiB |
+| Free lists for the voting thread | -5.2%: the allocator fell from 1,550 samples to 526 | +7 MiB |
+| Huge pages for the code | -4.6%, in two runs; the product's own code -14 and -18% | +6 to 13 MiB |
+
+**The free lists** gain where glibc's thread cache did not (858 samples to 606, for 13 MiB), because they also serve the shard and the vectors of 1 to 4 KiB, never read a neighbor's header, and
+have no atomic operation. Other allocators cost [130 to 490 MiB](validator-resources.md#cpu-time-per-block).
+
+**Huge pages** need segments whose addresses and file offsets agree modulo 2 MiB, and one `MADV_COLLAPSE` by the supervisor, which takes 15 to 35 ms. The nodes then map them without advice.
+`MADV_HUGEPAGE` alone, as in [the earlier attempt](validator-hot-path.md#not-kept), does nothing for a file that is already cached in small pages.
+The first two runs of this change showed 0 and 2% in the totals of `bench`, and it was nearly dropped. Those totals vary by 3% between two copies of one build.
+
+## What failed
+
+| Idea | Result |
+|---|---|
+| Thin LTO | -3.5% in the voting threads, and -2% in the control. It lengthens every build. |
+| Unix sockets, in the floor | 9.5, 9.3 and 9.1 ms against 10.0, 9.5 and 9.4 |
+| Reno instead of BBR on loopback, in the floor | 9.8, 9.6 and 9.5 ms in the same runs |
+| `RWF_DSYNC` instead of a write and an `fdatasync`, in the floor | 10.9 ms against 11.2 and 11.4. It saves a return from the kernel, and no sleep. |
+| A flush through an unmodified file, in the floor | 10.8 ms. No file system promises that to be durable. |
+| Libraries at fixed addresses (`setarch -R`) | 35.2 ms per block against 36.4, once. It gives up a protection, and the packages are static anyway. |
+
+The first guess was that misses of the TLB explain the whole gap, since empty functions had 0.5 µs each. In a loop of 100 processes a miss costs 20 to 40 ns, and the empty function still took 0.3 µs on a huge page.
