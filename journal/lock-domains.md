@@ -56,3 +56,12 @@ A directory of another domain is removed only when neither it nor its lease has 
 
 `up`, `run`, `--from`, `down`, `audit` and `export` all ask `lock::is_running`. `status`, `fault` and `adopt-gateway` read the descriptor, which accepts another mount
 if the lease is renewed. `init` needs an empty directory, and never consulted a lock. Tests: `tests/regressions/test_lock_domains.py`.
+
+## Reboots
+
+On real machines, every `join` after a power loss took 11.3 to 11.8 s to start: the lease's 10 s, the takeover's 1 s and the copy of the logs.
+0.3.0 had a first receipt after 1.4 s. Two causes each sufficed: a reboot changes the boot id, and the lease was never synced, so it came back empty.
+
+Two kernels cannot mount one ext4 or XFS disk. So if the holder and the observer both see the directory on such a disk, they share its locks or the holder is dead,
+and all such disks now form one domain. A host that exports its disk still differs from its client, which sees NFS, FUSE or 9p. 9p passes on the server's file system type, so a block device is required too.
+Btrfs, ZFS and overlays have none, and still wait. The lease's thread syncs the file once, beside the launch.

@@ -4,11 +4,12 @@ import json
 import os
 import signal
 import time
+import uuid
 
 import pytest
 
 from harness.conditions import map_concurrently, require_setup, wait_until
-from harness.disks import mount_fuse
+from harness.disks import Ext4Image, mount_fuse
 from harness.network import Network
 from harness.processes import (
     BINARY,
@@ -23,6 +24,7 @@ from harness.processes import (
 
 pytestmark = pytest.mark.needs("root", "bindfs")
 LEASE_EXPIRY_S = 10
+BOOT_ID_PATH = "/proc/sys/kernel/random/boot_id"
 
 
 @pytest.fixture
@@ -86,6 +88,24 @@ def test_killed_network_is_no_copy_and_its_lease_expires_once(mount_points, crea
     start_time = time.monotonic()
     create_network("restored").assert_launch("--from", other.directory)
     assert time.monotonic() - start_time < 2 * LEASE_EXPIRY_S, "the launcher and the supervisor have each waited"
+
+
+@pytest.mark.needs("mkfs.ext4")
+def test_network_on_a_local_disk_resumes_after_a_reboot_without_a_wait(stack, tmp_path, create_network):
+    disk = Ext4Image(stack, tmp_path / "disk.img", "200M")
+    network = create_network(disk.mount_point / "network")
+    network.start_nodes("--validators", 4)
+    network.save_values(range(3))
+    network.kill_nodes()
+    disk.discard_unsynced_writes()
+    disk.remount_image()
+    (tmp_path / "boot_id").write_text(f"{uuid.uuid4()}\n")
+    run_tool("mount", "--bind", tmp_path / "boot_id", BOOT_ID_PATH)
+    stack.callback(run_tool, "umount", BOOT_ID_PATH)
+    start_time = time.monotonic()
+    network.assert_launch()
+    assert time.monotonic() - start_time < LEASE_EXPIRY_S
+    assert network.read_values() == [0, 1, 2]
 
 
 def test_frozen_network_cannot_change_its_successors_logs(stack, networks):

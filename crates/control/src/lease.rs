@@ -1,7 +1,7 @@
 //! `supervisor.lease`: shows a running supervisor to processes that do not share its file locks.
 //!
-//! A free lock proves that its holder has ended only within one *lock domain*: one boot of one kernel, and one mounted
-//! file system. The lease names its holder's domain, and has a counter that the holder increments. A process of
+//! A free lock proves that its holder has ended only within one *lock domain*: a local disk, or one mount of any other
+//! file system in one boot of one kernel. The lease names its holder's domain, and has a counter that the holder increments. A process of
 //! another domain takes the holder for ended only once the file is removed, or the counter has stood still for
 //! `EXPIRY_TIMEOUT`. No wall clock is compared. `journal/lock-domains.md` has the options.
 //!
@@ -9,12 +9,13 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write as _};
-use std::os::unix::fs::{FileExt as _, OpenOptionsExt as _};
-use std::path::PathBuf;
+use std::os::unix::fs::{FileExt as _, MetadataExt as _, OpenOptionsExt as _};
+use std::path::{Path, PathBuf};
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use rustix::fs::FsWord;
 use wildgate_node::boot_id::get_boot_id;
 use wildgate_node::data_dir::{DataDir, PRIVATE_FILE_MODE, ignore_not_found, remove_file};
 use wildgate_node::reserve_descriptor_table;
@@ -29,16 +30,26 @@ const TAKEOVER_DELAY: Duration = RENEWAL_INTERVAL.saturating_mul(4);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Covers the listeners and channels of 1,000 validators, which the supervisor opens while the lease's thread runs.
 const SUPERVISOR_DESCRIPTOR_COUNT: usize = 1 << 13;
+/// ext4 and XFS. One kernel at a time mounts such a disk, and all its mounts share their locks. So a reboot, which
+/// changes the boot id and may change the device number, needs no wait.
+const LOCAL_FILE_SYSTEMS: [FsWord; 2] = [0xef53, 0x5846_5342];
 
 /// A process supervises at most one directory.
 static HELD_LEASE: OnceLock<Lease> = OnceLock::new();
 /// The content that this process has last seen expire, so that a command waits for it only once.
 static EXPIRED_CONTENT: Mutex<Option<Vec<u8>>> = Mutex::new(None);
 
-/// Equal for two processes only if they share the locks of files on `device`. Without a boot id it is never equal.
-pub(crate) fn compute_lock_domain(device: u64) -> String {
-    let boot_id = get_boot_id().unwrap_or_else(|| ByteArray(rand::random()));
-    hash_parts(&[b"wildgate/v1/lock_domain", &boot_id.0, &device.to_le_bytes()]).to_string()[..16].to_owned()
+/// Equal for two running processes only if they share the locks of the files in `directory`.
+pub(crate) fn compute_lock_domain(directory: &Path) -> io::Result<String> {
+    let (device, file_system) = (fs::metadata(directory)?.dev(), rustix::fs::statfs(directory)?.f_type);
+    // 9p reports the file system of its server, but has no block device.
+    let hash = if LOCAL_FILE_SYSTEMS.contains(&file_system) && rustix::fs::major(device) != 0 {
+        hash_parts(&[b"wildgate/v1/local_disk"])
+    } else {
+        let boot_id = get_boot_id().unwrap_or_else(|| ByteArray(rand::random()));
+        hash_parts(&[b"wildgate/v1/lock_domain", &boot_id.0, &device.to_le_bytes()])
+    };
+    Ok(hash.to_string()[..16].to_owned())
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,7 +69,7 @@ pub(crate) fn observe_lease(data_dir: &DataDir) -> Result<LeaseState> {
     let read_content =
         || ignore_not_found(fs::read(&path)).with_context(|| format!("cannot read {}", path.display()));
     let Some(first_content) = read_content()? else { return Ok(LeaseState::Released) };
-    if first_content.starts_with(compute_lock_domain(data_dir.read_device()?).as_bytes()) {
+    if first_content.starts_with(compute_lock_domain(data_dir.get_path())?.as_bytes()) {
         return Ok(LeaseState::Local);
     }
     let mut expired_content = EXPIRED_CONTENT.lock().expect("no holder of the mutex panics");
@@ -102,7 +113,7 @@ impl Lease {
             LeaseState::Local | LeaseState::Expired => remove_file(&path)?,
             LeaseState::Released => {}
         }
-        let domain = compute_lock_domain(data_dir.read_device()?);
+        let domain = compute_lock_domain(data_dir.get_path())?;
         let prefix = format!("{domain} {:016x} ", rand::random::<u64>());
         let describe_failure = || format!("cannot write {}", path.display());
         let mut file = match File::options().write(true).create_new(true).mode(PRIVATE_FILE_MODE).open(&path)
@@ -138,6 +149,8 @@ impl Lease {
 
     /// After a takeover the process exits at once, which kills its nodes: a clean stop would write to the directory.
     fn renew_forever(&self) {
+        // A lease that a power loss has emptied names no domain, and costs the next launch `EXPIRY_TIMEOUT`.
+        let _ = File::open(&self.path).and_then(|file| file.sync_data());
         for counter in 1.. {
             std::thread::sleep(RENEWAL_INTERVAL);
             if matches!(self.renew_once(counter), Ok(false)) {

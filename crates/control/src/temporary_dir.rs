@@ -28,8 +28,8 @@ const REMOVAL_RETRY_DELAY: Duration = Duration::from_millis(2);
 /// Removed on drop. The launcher and the supervisor each hold one, because either may be killed.
 pub struct TemporaryDataDir(OpenFile);
 
-fn format_name_suffix(metadata: &Metadata) -> String {
-    format!("-{}-{}", compute_lock_domain(metadata.dev()), metadata.ino())
+fn format_name_suffix(directory: &Path) -> io::Result<String> {
+    Ok(format!("-{}-{}", compute_lock_domain(directory)?, fs::metadata(directory)?.ino()))
 }
 
 impl TemporaryDataDir {
@@ -41,7 +41,7 @@ impl TemporaryDataDir {
         // With this file, no process needs to test the lock on the directory to find a supervisor.
         recreate_file(&DataDir::new(initial.path())?.get_lock_path(), PRIVATE_FILE_MODE)?;
         let mut path = initial.path().to_owned();
-        path.as_mut_os_string().push(format_name_suffix(&lock.metadata()?));
+        path.as_mut_os_string().push(format_name_suffix(initial.path())?);
         fs::rename(&initial, &path).with_context(|| format!("cannot create {}", path.display()))?;
         initial.disable_cleanup(true);
         Ok(Self(OpenFile::new(lock, &path)?))
@@ -90,7 +90,7 @@ fn remove_if_orphaned(path: &Path) -> Result<()> {
     let directory = File::open(path)?;
     directory.try_lock()?;
     let data_dir = DataDir::new(path)?;
-    if name.ends_with(&format_name_suffix(&metadata)) {
+    if name.ends_with(&format_name_suffix(path)?) {
         wait_for_killed_processes(&data_dir)?;
     } else if !is_abandoned(&data_dir, metadata)? {
         return Ok(());
