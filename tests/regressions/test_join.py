@@ -6,6 +6,7 @@ import signal
 import socket
 import threading
 from types import SimpleNamespace
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -14,7 +15,7 @@ from harness.conditions import require_setup, wait_until
 from harness.fleet import TOKEN_VARIABLE, Fleet, format_loopback_host, wait_for_exits
 from harness.namespaces import BRIDGE_ADDRESSES
 from harness.network import Network
-from harness.processes import BINARY, is_running, run_process, send_signal
+from harness.processes import BINARY, is_running, run_process, run_tool, send_signal
 from harness.records import BET
 
 
@@ -280,6 +281,16 @@ def test_failed_supervisor_ends_its_join(fleet):
     fleet.join_machine(3).wait_for_message("has started")
     network.save_values([0])
     assert run.finish_run()["verdict"] == "passed"
+
+
+@pytest.mark.needs("root")
+def test_machines_avoid_the_ephemeral_ports(stack, tmp_path):
+    fleet = Fleet.create_with_namespaces(stack, tmp_path, 4)
+    for host in fleet.hosts:
+        run_tool(*host.prefix, "sh", "-c", "echo 10500 32767 >/proc/sys/net/ipv4/ip_local_port_range")
+    _, network, _ = start_run(fleet)
+    ports = [urlsplit(validator["url"]).port for validator in network.descriptor["validators"]]
+    assert max(ports) < 10_500, ports
 
 
 @pytest.mark.needs("root", "nft")

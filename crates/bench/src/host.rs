@@ -8,9 +8,6 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::LoadOptions;
 
-const PORT_RANGE_PATH: &str = "/proc/sys/net/ipv4/ip_local_port_range";
-/// Linux's default, for a sandbox that hides the range.
-const DEFAULT_PORT_COUNT: usize = 28_232;
 /// There are connections for every request to take this long.
 const MIN_COVERED_LATENCY: Duration = Duration::from_millis(350);
 const MIN_CONNECTION_LIMIT: usize = 500;
@@ -86,7 +83,7 @@ impl ConnectionLimit {
         let client_count = options.get_client_count() as usize;
         let expected_count = client_count.max((request_rate * latency.as_secs_f64()) as usize);
         let max_source_count = if is_ipv4_loopback { 64 } else { 1 };
-        let port_count = read_port_count().unwrap_or(DEFAULT_PORT_COUNT);
+        let port_count = wildgate_node::process_limits::read_ephemeral_ports().len();
         let mut limit = Self::for_ports(expected_count, port_count, max_source_count);
         // Without descriptors, the generator's own connection failures would be measured as latency.
         let file_limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
@@ -105,12 +102,6 @@ impl ConnectionLimit {
         let source_count = expected_count.div_ceil(count_per_source).min(max_source_count);
         Self { connection_count: source_count * count_per_source, source_count: source_count as u8 }
     }
-}
-
-fn read_port_count() -> Option<usize> {
-    let text = std::fs::read_to_string(PORT_RANGE_PATH).ok()?;
-    let (first, last) = text.trim().split_once(char::is_whitespace)?;
-    (last.parse::<usize>().ok()? + 1).checked_sub(first.parse().ok()?)
 }
 
 #[cfg(test)]
@@ -136,7 +127,6 @@ mod tests {
 
     #[test]
     fn connections_stay_within_the_even_ports_of_each_source() {
-        assert!(read_port_count().is_some());
         for (expected_count, max_source_count, source_count) in
             [(1, 64, 1), (7_000, 64, 1), (17_500, 64, 3), (17_500, 1, 1)]
         {

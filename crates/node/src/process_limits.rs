@@ -1,5 +1,6 @@
-//! The cores, threads and file descriptors that a process, and the children that it starts, may use.
+//! The cores, threads, file descriptors and ports that a process, and the children that it starts, may use.
 
+use std::ops::RangeInclusive;
 use std::panic::PanicHookInfo;
 use std::time::Duration;
 
@@ -23,6 +24,16 @@ pub fn raise_descriptor_limit() -> Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
         .context("cannot raise the limit on open files")
+}
+
+/// The ports that the kernel gives to outgoing connections. Linux's default, in a sandbox that hides them.
+pub fn read_ephemeral_ports() -> RangeInclusive<u16> {
+    let read_range = || {
+        let text = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
+        let (first, last) = text.trim().split_once(char::is_whitespace)?;
+        Some(first.parse().ok()?..=last.parse().ok()?)
+    };
+    read_range().unwrap_or(32_768..=60_999)
 }
 
 /// What a process reserves for the connections of HTTP clients.

@@ -8,8 +8,9 @@ use std::net::{IpAddr, TcpListener, UdpSocket};
 use std::ops::Range;
 
 use anyhow::{Context, Result};
+use wildgate_node::process_limits::read_ephemeral_ports;
 
-/// Below the ports that Nomad, Kubernetes and Linux allocate, from 20000, 30000 and 32768.
+/// Below the ports that Nomad, Kubernetes and Linux allocate by default, from 20000, 30000 and 32768.
 const AUTOMATIC_PORTS: Range<u16> = 10_000..20_000;
 /// Automatic ranges start at multiples of this, so that little is lost between them.
 const PORT_ALIGNMENT: u16 = 16;
@@ -45,6 +46,11 @@ impl PortReservation {
         );
         let first_index = rand::random_range(0..base_ports.len());
         base_ports.rotate_left(first_index);
+        // While nothing listens on an ephemeral port, as after a reboot, any outgoing connection can take it.
+        let ephemeral_ports = read_ephemeral_ports();
+        base_ports.sort_by_key(|&port| {
+            port <= *ephemeral_ports.end() && port + port_count > *ephemeral_ports.start()
+        });
         let mut reservations =
             base_ports.into_iter().map(|base_port| Self::reserve_range(address, base_port, port_count));
         let first_result = reservations.next().expect("the range has room for the ports of 1,000 validators");
