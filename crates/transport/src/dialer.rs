@@ -1,13 +1,11 @@
 //! Decides when to dial a peer, and retries until its link is connected.
 
-use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
-use wildgate_node::{AddressBook, NodeAddresses, resolve_host};
+use wildgate_node::{AddressBook, resolve_host};
 use wildgate_types::{Peer, ValidatorIndex};
 
 use crate::connection::configure_socket;
@@ -36,21 +34,9 @@ const MAX_STOPPED_PEER_BACKOFF: Duration = Duration::from_secs(2);
 /// A leader without an operator's values costs nothing, as producers submit them too.
 const MAX_OPERATOR_BACKOFF: Duration = Duration::from_secs(4);
 
-/// Above this many sockets on one machine, which is 200 validators on a single machine or 40 each of
-/// 1,000, validators connect only on demand: the full mesh would take too much socket memory.
-const MAX_MESH_SOCKET_COUNT: usize = 40_000;
-
-/// Whether the sockets of a full mesh fit on the machine with the most validators.
-pub(crate) fn is_mesh_affordable(validators: &[NodeAddresses]) -> bool {
-    let mut counts_by_host = BTreeMap::<_, usize>::new();
-    for NodeAddresses { peer, .. } in validators {
-        // All loopback addresses are one machine.
-        let is_loopback = peer.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback());
-        let host = peer.rsplit_once(':').map(|(host, _)| host).filter(|_| !is_loopback);
-        *counts_by_host.entry(host).or_default() += 1;
-    }
-    counts_by_host.into_values().all(|count| count * validators.len() <= MAX_MESH_SOCKET_COUNT)
-}
+/// With more, validators connect only on demand. A full mesh of 1,000 takes too much socket memory on one machine, and
+/// on 125 small ones its handshakes starve the launch (`journal/where-the-time-goes-on-many-machines.md`).
+pub(crate) const MAX_MESH_VALIDATOR_COUNT: usize = 200;
 
 /// The address at which `identity` dials `peer`; `None` if only `peer` can open the connection.
 pub(crate) fn find_address(addresses: &AddressBook, identity: Peer, peer: Peer) -> Option<String> {
@@ -202,12 +188,6 @@ async fn dial_peer(
 mod tests {
     use super::*;
 
-    fn list_addresses(validator_count: usize, format_host: impl Fn(usize) -> String) -> Vec<NodeAddresses> {
-        let create_addresses =
-            |index| NodeAddresses { peer: format!("{}:{index}", format_host(index)), http: String::new() };
-        (0..validator_count).map(create_addresses).collect()
-    }
-
     #[test]
     fn each_pair_of_validators_is_dialed_once() {
         for validator_count in 4..12_u16 {
@@ -221,13 +201,5 @@ mod tests {
                 (0..validator_count).flat_map(|low| (low + 1..validator_count).map(move |high| (low, high)));
             assert_eq!(pairs, expected.collect::<Vec<_>>());
         }
-    }
-
-    #[test]
-    fn mesh_depends_on_the_sockets_per_machine() {
-        assert!(is_mesh_affordable(&list_addresses(200, |_| "127.0.0.1".into())));
-        assert!(!is_mesh_affordable(&list_addresses(201, |index| format!("127.0.0.{}", 1 + index % 10))));
-        assert!(is_mesh_affordable(&list_addresses(1_000, |index| format!("host-{}", index % 25))));
-        assert!(!is_mesh_affordable(&list_addresses(1_000, |index| format!("host-{}", index % 24))));
     }
 }

@@ -117,7 +117,7 @@ impl Transport {
         let create_link = |peer| Link::new(identity, peer, dialer::find_address(&addresses, identity, peer));
         let endpoint = Arc::new(Endpoint {
             links: LinkTable::new(&committee, identity, create_link),
-            has_mesh: dialer::is_mesh_affordable(&addresses.validators),
+            has_mesh: addresses.validators.len() <= dialer::MAX_MESH_VALIDATOR_COUNT,
             is_leader_turn_near: AtomicBool::default(),
             dial_window: DialWindow::new(committee.get_validator_count()),
             credentials: Credentials::new(committee, identity, keys, &addresses.instance_id),

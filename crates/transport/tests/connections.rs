@@ -491,7 +491,7 @@ async fn accepts_are_slowed_before_authentication() {
     assert!(start_time.elapsed() >= Duration::from_secs(1));
 }
 
-/// Its addresses are too many for a mesh on one machine.
+/// Its addresses are too many for a mesh.
 fn create_crowded_network() -> Network {
     let listeners = (0..201).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
     Network { listeners, ..Network::new() }

@@ -1,4 +1,4 @@
-//! Which validators connect to each other, in a network that is too large for a mesh on one machine.
+//! Which validators connect to each other, in a network that is too large for a mesh.
 
 use wildgate_control::NetworkState;
 
