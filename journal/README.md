@@ -121,6 +121,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [thousand-validators-on-one-machine](thousand-validators-on-one-machine.md): Connections without a mesh: the dial window and the forecast of turns
 - [joining-machines](joining-machines.md): One command for a network on many machines, and Nomad
 - [launch-on-many-machines](launch-on-many-machines.md): What made such a launch quadratic
+- [where-the-time-goes-on-many-machines](where-the-time-goes-on-many-machines.md): Runs on 10 to 125 one-core machines, phase by phase
 
 ## Testing an app
 
