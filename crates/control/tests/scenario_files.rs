@@ -82,6 +82,8 @@ fn errors_name_the_line_and_the_cause() {
         ("[[faults]]", "[faults]", 4, "start each fault with `[[faults]]`"),
         ("[\"lie_to_clients\"]", "\"lie_to_clients\"", 8, "expected a list in square brackets"),
         ("validators = 10", "validators = \"10\"", 2, "expected an integer"),
+        ("validators = 10", "validators =\u{a0}10", 2, "U+00A0"),
+        ("validators = 10", "validators\u{a0}= 10", 2, "U+00A0"),
         ("seed = 7", "VALIDATORS = 7", 2, "duplicate key"),
     ] {
         let error = load_bytes(CLEAN_FILE.replace(original, replacement)).unwrap_err().to_string();

@@ -77,7 +77,7 @@ impl ScenarioFile {
     }
 
     fn parse_document(&self) -> Result<Spanned<DeTable<'_>>> {
-        let mut document = DeTable::parse(&self.text).map_err(|error| self.render_toml_error(&error))?;
+        let mut document = DeTable::parse(&self.text).map_err(|error| self.render_syntax_error(&error))?;
         self.normalize_keys(document.get_mut())?;
         Ok(document)
     }
@@ -106,6 +106,17 @@ impl ScenarioFile {
             }
         }
         Ok(())
+    }
+
+    /// Text that is pasted from a web page can have a no-break space, which the excerpt shows as a space.
+    fn render_syntax_error(&self, error: &toml::de::Error) -> anyhow::Error {
+        let excerpt = error.span().and_then(|span| self.text.get(span)).unwrap_or_default();
+        let Some(space) = excerpt.chars().find(|c| c.is_whitespace() && !c.is_ascii()) else {
+            return self.render_toml_error(error);
+        };
+        let message =
+            format!("U+{:04X} is not whitespace in TOML; replace it with a space", u32::from(space));
+        self.render_error(message, error.span())
     }
 
     fn render_toml_error(&self, error: &toml::de::Error) -> anyhow::Error {
