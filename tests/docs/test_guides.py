@@ -108,6 +108,17 @@ def test_examples_do_what_the_guide_says(page: Path, shell: Shell) -> None:
         shell.run_script("wildgate run --validators 4 --scenario app-suite --fail-on-findings -- python snippets.py")
 
 
+def test_examples_of_the_sdk_reference_run(shell: Shell) -> None:
+    blocks = list_blocks(REPOSITORY / "docs/reference/sdks.md")
+    script, test = (block.text for block in blocks if block.language == "python")
+    [typescript] = (block.text for block in blocks if block.language == "typescript")
+    (shell.directory / "test_sdk.py").write_text(f"import pytest\n{script}\n{test}")
+    (shell.directory / "sdk.mts").write_text(typescript)
+    (shell.directory / "node_modules").symlink_to(REPOSITORY / "node_modules")
+    assert "1 passed" in shell.run_script("pytest test_sdk.py")
+    assert f"wallet: {2**63 - 1}n" in shell.run_script("NO_COLOR=1 node_modules/.bin/tsx sdk.mts")
+
+
 def test_guides_name_every_fault_and_finding() -> None:
     for page_name, names in [("faults.md", get_args(FaultType)), ("findings.md", get_args(FindingName))]:
         text = (REPOSITORY / "docs/guides" / page_name).read_text()

@@ -81,10 +81,10 @@ pub async fn shrink_groups(
     progress: &Progress,
     interruption: &CancellationToken,
 ) -> Vec<ShrunkFailure> {
-    let is_explained =
+    let is_explained_timeout =
         |failure: &ShrunkFailure| failure.group == Group::Timeout && failure.result.is_timeout_explained();
     let (mut failures, mut pending): (Vec<_>, Vec<_>) =
-        groups.into_iter().map(ShrunkFailure::new).partition(is_explained);
+        groups.into_iter().map(ShrunkFailure::new).partition(is_explained_timeout);
     let mut remaining_count = options.max_shrinks;
     while !pending.is_empty()
         && remaining_count > 0
