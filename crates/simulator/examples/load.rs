@@ -12,13 +12,15 @@ struct Arguments {
     #[arg(long, default_value = "1")]
     seed_count: NonZeroU32,
     #[arg(long)]
+    validators: Option<usize>,
+    #[arg(long)]
     trace: bool,
     #[command(flatten)]
     options: SimulatedLoadOptions,
 }
 
 fn main() {
-    let Arguments { seed, seed_count, trace, options } = Arguments::parse();
+    let Arguments { seed, seed_count, validators, trace, options } = Arguments::parse();
     let seeds = u64::from(seed)..=u64::from(seed) + u64::from(seed_count.get() - 1);
-    println!("{}", simulate_load(seeds, None, trace, &options));
+    println!("{}", simulate_load(seeds, validators, trace, &options));
 }
