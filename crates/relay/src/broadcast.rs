@@ -1,8 +1,9 @@
 //! One broadcast of an origin, until its members have replied.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rand::Rng;
 use wildgate_consensus::Envelope;
 use wildgate_types::{
     Blob, EncryptedReply, Message, MessageId, RelayMessage, ValidatorIndex, compute_transfer_time,
@@ -10,6 +11,7 @@ use wildgate_types::{
 };
 
 use crate::cipher::Cipher;
+use crate::routes::Routes;
 use crate::topic::Topic;
 
 /// In block intervals: the bounds of the retry timeout, without the network's part.
@@ -33,16 +35,19 @@ pub(crate) enum Attempt {
 /// A member without a reply.
 struct PendingMember {
     suffix: Blob,
-    /// The relays that have been sent `suffix` and have delivered no reply, the latest last.
+    /// The relays that have been sent `suffix` and have delivered no reply.
     relays: Vec<ValidatorIndex>,
+    latest_relay: ValidatorIndex,
 }
 
 pub(crate) struct Broadcast {
     pub topic: Topic,
     pub id: MessageId,
-    prefix: Blob,
+    pub prefix: Blob,
     pending: BTreeMap<ValidatorIndex, PendingMember>,
     member_count: usize,
+    /// The members that have replied with a deferred certificate, to which the leader may answer with a second copy.
+    pub deferring_members: BTreeSet<ValidatorIndex>,
     start_time: Duration,
     /// Until the share of the members in `TIMED_MEMBER_DIVISOR` had replied.
     reply_duration: Option<Duration>,
@@ -59,55 +64,92 @@ fn count_common_bytes(first: &[u8], second: &[u8]) -> usize {
     first.iter().zip(second).take_while(|(first, second)| first == second).count()
 }
 
+/// An encoded message, and its recipients.
+pub(crate) type Encoding = (Vec<u8>, Vec<ValidatorIndex>);
+
+pub(crate) fn find_common_prefix(encodings: &[Encoding]) -> Blob {
+    let prefix = (encodings.iter().map(|(bytes, _)| &bytes[..]))
+        .reduce(|prefix, bytes| &prefix[..count_common_bytes(prefix, bytes)]);
+    prefix.unwrap_or_default().to_vec().into()
+}
+
 impl Broadcast {
-    /// `encodings` has each distinct message with its recipients.
-    pub fn new(
-        now: Duration,
-        topic: Topic,
-        encodings: &[(Vec<u8>, Vec<ValidatorIndex>)],
-        cipher: &mut Cipher,
-    ) -> Self {
-        let id = cipher.allocate_id();
-        let prefix = (encodings.iter().map(|(bytes, _)| &bytes[..]))
-            .reduce(|prefix, bytes| &prefix[..count_common_bytes(prefix, bytes)])
-            .unwrap_or_default();
-        let mut pending = BTreeMap::new();
-        for (bytes, members) in encodings {
-            for &member in members {
-                let suffix = cipher.encrypt_bytes(member.into(), id, prefix, &bytes[prefix.len()..]);
-                pending.extend(suffix.map(|suffix| (member, PendingMember { suffix, relays: Vec::new() })));
-            }
-        }
+    /// It has no members yet.
+    pub fn new(now: Duration, topic: Topic, id: MessageId, prefix: Blob) -> Self {
         Self {
             topic,
             id,
-            prefix: prefix.to_vec().into(),
-            member_count: pending.len(),
-            pending,
+            prefix,
+            pending: BTreeMap::new(),
+            member_count: 0,
+            deferring_members: BTreeSet::new(),
             start_time: now,
             reply_duration: None,
             send_time: now,
             max_bundle_bytes: 0,
-            next_attempt: topic.has_prompt_reply().then_some(Attempt::Rerouted),
+            next_attempt: None,
         }
     }
 
-    /// The members without a reply, each with its latest relay.
-    pub fn list_pending_members(&self) -> impl Iterator<Item = (ValidatorIndex, Option<ValidatorIndex>)> {
-        self.pending.iter().map(|(&index, member)| (index, member.relays.last().copied()))
-    }
-
-    /// Sends the message of each member without a reply to the relay that `get_relay` gives for it.
-    pub fn send_bundles(
+    /// Makes the first attempt for the recipients of `encodings`, which start with `prefix`. No member may be added twice.
+    pub fn add_members(
         &mut self,
         now: Duration,
-        get_relay: impl Fn(ValidatorIndex) -> ValidatorIndex,
+        encodings: &[Encoding],
+        routes: &Routes,
+        cipher: &mut Cipher,
+        output: &mut Vec<Envelope>,
+    ) {
+        let mut assignments = Vec::new();
+        for (bytes, members) in encodings {
+            for &member in members {
+                let plaintext = &bytes[self.prefix.len()..];
+                let Some(suffix) = cipher.encrypt_bytes(member.into(), self.id, &self.prefix, plaintext)
+                else {
+                    continue;
+                };
+                let latest_relay = routes.get_relay(member);
+                self.pending.insert(member, PendingMember { suffix, relays: Vec::new(), latest_relay });
+                assignments.push((member, latest_relay));
+            }
+        }
+        self.member_count += assignments.len();
+        self.next_attempt = self.topic.has_prompt_reply().then_some(Attempt::Rerouted);
+        assignments.sort_unstable();
+        self.send_bundles(now, assignments, output);
+    }
+
+    /// Moves the members without a reply to other relays, and makes `attempt`.
+    pub fn retry_members(
+        &mut self,
+        now: Duration,
+        attempt: Attempt,
+        routes: &mut Routes,
+        generator: &mut impl Rng,
+        output: &mut Vec<Envelope>,
+    ) {
+        // A member that another broadcast has moved meanwhile has not tried its new relay yet.
+        let unmoved =
+            self.pending.iter().filter(|&(&index, member)| member.latest_relay == routes.get_relay(index));
+        routes.move_members(&unmoved.map(|(&index, _)| index).collect(), generator);
+        let get_relay = |member| if attempt == Attempt::Direct { member } else { routes.get_relay(member) };
+        let assignments = self.pending.keys().map(|&member| (member, get_relay(member))).collect();
+        self.next_attempt = (attempt == Attempt::Rerouted).then_some(Attempt::Direct);
+        self.send_bundles(now, assignments, output);
+    }
+
+    /// `assignments` has pending members in ascending order, each with a relay.
+    fn send_bundles(
+        &mut self,
+        now: Duration,
+        assignments: Vec<(ValidatorIndex, ValidatorIndex)>,
         output: &mut Vec<Envelope>,
     ) {
         let mut bundles = BTreeMap::<_, Vec<_>>::new();
-        for (&index, member) in &mut self.pending {
-            let relay = get_relay(index);
+        for (index, relay) in assignments {
+            let member = self.pending.get_mut(&index).expect("the member is pending");
             member.relays.push(relay);
+            member.latest_relay = relay;
             bundles.entry(relay).or_default().push((index, member.suffix.clone()));
         }
         (self.send_time, self.max_bundle_bytes) = (now, 0);
@@ -131,9 +173,11 @@ impl Broadcast {
         relays.remove(relays.iter().position(|&index| index == relay)?);
         let bytes =
             cipher.decrypt_bytes((*member).into(), reply.id, &encode_value(&self.id), &reply.ciphertext)?;
-        let message =
-            borsh::from_slice(&bytes).ok().filter(|reply| Topic::from_reply(reply) == Some(self.topic))?;
+        let message = borsh::from_slice(&bytes).ok().filter(|reply| self.topic.is_answered_by(reply))?;
         self.pending.remove(member);
+        if matches!(message, Message::DeferredCertificate(_)) {
+            self.deferring_members.insert(*member);
+        }
         if (self.member_count - self.pending.len()) * TIMED_MEMBER_DIVISOR >= self.member_count {
             self.reply_duration.get_or_insert(now - self.start_time);
         }

@@ -7,14 +7,11 @@ use wildgate_consensus::Envelope;
 use wildgate_types::limits::{MAX_RELAY_GROUP_SIZE, MAX_RELAYED_MESSAGE_BYTES};
 use wildgate_types::{Blob, EncryptedReply, Message, MessageId, Peer, RelayMessage, ValidatorIndex};
 
-use crate::origin::OPEN_BROADCAST_COUNT;
+use crate::limits::{MAX_REPLY_BYTES, OPEN_BROADCAST_COUNT, TAG_BYTES, push_bounded};
 
 /// An incomplete list leaves this fraction of the block interval after its first reply. The delay doubles with each list
 /// of a bundle, which bounds their count.
 const LIST_DELAY_DIVISOR: u32 = 16;
-/// A vote and a probe's reply have about a quarter of this. A member could otherwise use up its relay's rate limit.
-const MAX_REPLY_BYTES: usize = 512;
-const TAG_BYTES: usize = 16;
 
 /// The replies for one broadcast.
 struct Collection {
@@ -76,11 +73,12 @@ impl Forwarder {
     ) {
         let collections = self.collections.entry(origin).or_default();
         let index = collections.iter().position(|collection| collection.id == id).unwrap_or_else(|| {
-            if collections.len() == OPEN_BROADCAST_COUNT {
-                collections.pop_front();
-            }
             let (awaited_members, replies, list_delay) = (BTreeSet::new(), Vec::new(), self.first_list_delay);
-            collections.push_back(Collection { id, awaited_members, replies, list_delay, send_time: None });
+            push_bounded(
+                collections,
+                OPEN_BROADCAST_COUNT,
+                Collection { id, awaited_members, replies, list_delay, send_time: None },
+            );
             collections.len() - 1
         });
         let collection = &mut collections[index];
@@ -104,7 +102,8 @@ impl Forwarder {
     ) -> bool {
         let mut collections = self.collections.get_mut(&origin).into_iter().flatten();
         let Some(collection) = collections.find(|collection| collection.id == id) else { return false };
-        if reply.ciphertext.len() > MAX_REPLY_BYTES || !collection.awaited_members.remove(&member) {
+        if reply.ciphertext.len() > MAX_REPLY_BYTES + TAG_BYTES || !collection.awaited_members.remove(&member)
+        {
             return false;
         }
         collection.replies.push((member, reply));

@@ -130,7 +130,7 @@ impl RelayLayer {
         if let Some((_, suffix)) = bundle.suffixes.iter().find(|(member, _)| *member == index) {
             deliveries = self.handle_entry(now, index, (bundle.origin, bundle.id), (&bundle.prefix, suffix));
         }
-        // This node has repeated its reply at once, so no list waits for that.
+        // This node has sent its reply at once, so no list waits for that.
         if self.output.len() > output_count {
             bundle.suffixes.retain(|(member, _)| *member != index);
         }
@@ -146,7 +146,12 @@ impl RelayLayer {
         parts: (&[u8], &[u8]),
     ) -> Vec<(Peer, Message)> {
         match self.member.accept_entry(now, relay, (origin, id), parts, &mut self.cipher) {
-            EntryOutcome::Accepted(message) => return vec![(origin, *message)],
+            EntryOutcome::Accepted(message) => {
+                if matches!(*message, Message::BacklogNotice { .. }) {
+                    self.route_reply(now, Envelope { recipients: vec![origin], message: (*message).clone() });
+                }
+                return vec![(origin, *message)];
+            }
             EntryOutcome::Answered(reply) => self.send_reply(now, relay, (origin, id), reply),
             EntryOutcome::Dropped => {}
         }
@@ -187,9 +192,7 @@ impl RelayLayer {
             {
                 run.push(envelope);
             }
-            if !self.origin.start_broadcast(now, topic, &run, &mut self.cipher, &mut self.output) {
-                self.output.append(&mut run);
-            }
+            self.origin.send_broadcast(now, topic, run, &mut self.cipher, &mut self.output);
         }
     }
 

@@ -4,6 +4,7 @@ mod broadcast;
 mod cipher;
 mod forwarder;
 mod layer;
+mod limits;
 mod member;
 mod origin;
 mod routes;

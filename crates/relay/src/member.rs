@@ -6,7 +6,7 @@ use std::time::Duration;
 use wildgate_types::{EncryptedReply, Message, MessageId, Peer, TokenBucket, ValidatorIndex, encode_value};
 
 use crate::cipher::Cipher;
-use crate::origin::OPEN_BROADCAST_COUNT;
+use crate::limits::{MAX_REPLY_BYTES, OPEN_BROADCAST_COUNT, push_bounded};
 use crate::topic::Topic;
 
 /// The processes of one origin whose entries are remembered.
@@ -20,6 +20,8 @@ struct ReplayWindow {
     highest_id: MessageId,
     /// Bit `i` is for the number that is `i` below the highest.
     bits: u64,
+    /// That of the latest `BacklogNotice`.
+    notice_sequence: u64,
 }
 
 impl ReplayWindow {
@@ -114,9 +116,21 @@ impl Member {
             return EntryOutcome::Dropped;
         };
         let Some(topic) = Topic::from_broadcast(origin, &message) else { return EntryOutcome::Dropped };
-        match window_index {
-            Some(index) => windows[index].insert(id),
-            None => push_bounded(windows, MAX_SESSION_COUNT, ReplayWindow { highest_id: id, bits: 1 }),
+        let window_index = window_index.unwrap_or_else(|| {
+            push_bounded(
+                windows,
+                MAX_SESSION_COUNT,
+                ReplayWindow { highest_id: id, bits: 0, notice_sequence: 0 },
+            );
+            windows.len() - 1
+        });
+        let window = &mut windows[window_index];
+        window.insert(id);
+        if topic == Topic::BacklogNotice {
+            if id.sequence < window.notice_sequence {
+                return EntryOutcome::Dropped;
+            }
+            window.notice_sequence = id.sequence;
         }
         push_bounded(requests, OPEN_BROADCAST_COUNT, Request { id, topic, relays: vec![relay], reply: None });
         EntryOutcome::Accepted(Box::new(message))
@@ -138,21 +152,14 @@ impl Member {
         message: &Message,
         cipher: &mut Cipher,
     ) -> Option<RoutedReply> {
-        let topic = Topic::from_reply(message)?;
         let mut requests = self.origins.get_mut(&origin)?.requests.iter_mut().rev();
-        let request =
-            requests.find(|request| request.topic == topic).filter(|request| request.reply.is_none())?;
+        let request = requests
+            .find(|request| request.topic.is_answered_by(message))
+            .filter(|request| request.reply.is_none())?;
+        let bytes = Some(encode_value(message)).filter(|bytes| bytes.len() <= MAX_REPLY_BYTES)?;
         let id = cipher.allocate_id();
-        let ciphertext =
-            cipher.encrypt_bytes(origin, id, &encode_value(&request.id), &encode_value(message))?;
+        let ciphertext = cipher.encrypt_bytes(origin, id, &encode_value(&request.id), &bytes)?;
         let reply = request.reply.insert(EncryptedReply { id, ciphertext }).clone();
         Some(RoutedReply { id: request.id, relays: request.relays.clone(), reply })
     }
-}
-
-fn push_bounded<T>(queue: &mut VecDeque<T>, max_count: usize, element: T) {
-    if queue.len() == max_count {
-        queue.pop_front();
-    }
-    queue.push_back(element);
 }

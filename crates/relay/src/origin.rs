@@ -1,6 +1,6 @@
 //! A leader's or a producer's part: turns broadcasts into bundles, and sends them again to members that do not reply.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,13 +11,11 @@ use wildgate_types::{
     Committee, EncryptedReply, Epoch, Message, MessageId, Peer, ValidatorIndex, encode_value,
 };
 
-use crate::broadcast::{Attempt, Broadcast};
+use crate::broadcast::{Attempt, Broadcast, Encoding, find_common_prefix};
 use crate::cipher::Cipher;
+use crate::limits::{OPEN_BROADCAST_COUNT, push_bounded};
 use crate::routes::Routes;
 use crate::topic::{Topic, ViewState};
-
-/// An origin, a relay and a member each keep the state of this many of an origin's latest broadcasts.
-pub(crate) const OPEN_BROADCAST_COUNT: usize = 16;
 
 pub(crate) struct Origin {
     committee: Arc<Committee>,
@@ -55,38 +53,85 @@ impl Origin {
         (self.routes, self.broadcasts) = (None, VecDeque::new());
     }
 
-    /// Sends `envelopes`, which all have `topic`, through relays. Returns `false` if they must be direct.
-    pub fn start_broadcast(
+    /// Sends `envelopes`, which all have `topic`, through relays or directly.
+    pub fn send_broadcast(
         &mut self,
         now: Duration,
         topic: Topic,
-        envelopes: &[Envelope],
+        mut envelopes: Vec<Envelope>,
         cipher: &mut Cipher,
         output: &mut Vec<Envelope>,
-    ) -> bool {
-        let state = envelopes.first().and_then(|envelope| ViewState::from_broadcast(&envelope.message));
-        let is_repeated = self.broadcasts.iter().any(|broadcast| broadcast.topic == topic);
-        if is_repeated || state.is_some_and(ViewState::requires_direct_messages) {
-            return false;
+    ) {
+        if topic == Topic::BacklogNotice {
+            self.broadcasts.retain(|broadcast| broadcast.topic != topic);
         }
-        let Some(encodings) = self.encode_messages(envelopes) else { return false };
+        match self.broadcasts.iter().position(|broadcast| broadcast.topic == topic) {
+            Some(index) => self.repeat_broadcast(now, index, &mut envelopes, cipher, output),
+            None => self.start_broadcast(now, topic, &mut envelopes, cipher, output),
+        }
+        output.append(&mut envelopes);
+    }
+
+    /// Takes all of `envelopes`, unless they must be direct.
+    fn start_broadcast(
+        &mut self,
+        now: Duration,
+        topic: Topic,
+        envelopes: &mut Vec<Envelope>,
+        cipher: &mut Cipher,
+        output: &mut Vec<Envelope>,
+    ) {
+        let state = envelopes.first().and_then(|envelope| ViewState::from_broadcast(&envelope.message));
+        if state.is_some_and(ViewState::requires_direct_messages) {
+            return;
+        }
+        let Some(encodings) = self.encode_messages(envelopes) else { return };
         self.routes.take_if(|(epoch, _)| state.is_some_and(|state| state.view.epoch > *epoch));
         let (_, routes) = self.routes.get_or_insert_with(|| {
             let signers = state.map(|state| &state.certificate.aggregate.signers);
             let routes = Routes::draw_routes(&self.committee, self.identity, signers, &mut self.generator);
             (state.map(|state| state.view.epoch).unwrap_or_default(), routes)
         });
-        let mut broadcast = Broadcast::new(now, topic, &encodings, cipher);
-        broadcast.send_bundles(now, |member| routes.get_relay(member), output);
-        if self.broadcasts.len() == OPEN_BROADCAST_COUNT {
-            self.broadcasts.pop_front();
+        let mut broadcast = Broadcast::new(now, topic, cipher.allocate_id(), find_common_prefix(&encodings));
+        broadcast.add_members(now, &encodings, routes, cipher, output);
+        push_bounded(&mut self.broadcasts, OPEN_BROADCAST_COUNT, broadcast);
+        envelopes.clear();
+    }
+
+    /// Takes those of `envelopes` that answer a deferred certificate. They form a second broadcast, after that at `index`.
+    fn repeat_broadcast(
+        &mut self,
+        now: Duration,
+        index: usize,
+        envelopes: &mut Vec<Envelope>,
+        cipher: &mut Cipher,
+        output: &mut Vec<Envelope>,
+    ) {
+        let (Some((_, routes)), first) = (&self.routes, &mut self.broadcasts[index]) else { return };
+        let mut encodings = Vec::new();
+        envelopes.retain(|Envelope { recipients, message }| {
+            let [Peer::Validator(member)] = recipients[..] else { return true };
+            let bytes = first.deferring_members.remove(&member).then(|| encode_value(message));
+            let Some(bytes) = bytes.filter(|bytes| bytes.starts_with(&first.prefix)) else { return true };
+            encodings.push((bytes, vec![member]));
+            false
+        });
+        if encodings.is_empty() {
+            return;
         }
-        self.broadcasts.push_back(broadcast);
-        true
+        let (topic, prefix) = (first.topic, first.prefix.clone());
+        if let Some(second) =
+            self.broadcasts.range_mut(index + 1..).find(|broadcast| broadcast.topic == topic)
+        {
+            return second.add_members(now, &encodings, routes, cipher, output);
+        }
+        let mut second = Broadcast::new(now, topic, cipher.allocate_id(), prefix);
+        second.add_members(now, &encodings, routes, cipher, output);
+        push_bounded(&mut self.broadcasts, OPEN_BROADCAST_COUNT, second);
     }
 
     /// `None` unless `envelopes` have exactly one small message for each of most validators, and none for other nodes.
-    fn encode_messages(&self, envelopes: &[Envelope]) -> Option<Vec<(Vec<u8>, Vec<ValidatorIndex>)>> {
+    fn encode_messages(&self, envelopes: &[Envelope]) -> Option<Vec<Encoding>> {
         let validator_count = self.committee.get_validator_count();
         if envelopes.iter().map(|envelope| envelope.recipients.len()).sum::<usize>() <= validator_count / 2 {
             return None;
@@ -144,21 +189,13 @@ impl Origin {
             if broadcast.get_retry_time(self.block_interval, self.round_trip).is_none_or(|time| time > now) {
                 continue;
             }
-            let attempt = broadcast.next_attempt.take();
-            if attempt == Some(Attempt::Direct) && !lacks_quorum(broadcast.topic) {
-                continue;
-            }
-            // A member that has moved since this attempt started has not tried its new relay yet.
-            let members: BTreeSet<_> = (broadcast.list_pending_members())
-                .filter(|&(member, relay)| relay.is_none_or(|relay| relay == routes.get_relay(member)))
-                .map(|(member, _)| member)
-                .collect();
-            routes.move_members(&members, &mut self.generator);
-            if attempt == Some(Attempt::Rerouted) {
-                broadcast.next_attempt = Some(Attempt::Direct);
-                broadcast.send_bundles(now, |member| routes.get_relay(member), output);
-            } else {
-                broadcast.send_bundles(now, |member| member, output);
+            let is_needed = |attempt: &Attempt| {
+                *attempt == Attempt::Rerouted
+                    || broadcast.topic == Topic::BacklogNotice
+                    || lacks_quorum(broadcast.topic)
+            };
+            if let Some(attempt) = broadcast.next_attempt.take().filter(is_needed) {
+                broadcast.retry_members(now, attempt, routes, &mut self.generator, output);
             }
         }
     }

@@ -15,6 +15,8 @@ pub enum Topic {
     Probe(u64),
     /// With the round of the first entry.
     Preview(Round),
+    /// It replaces the previous one and is never repeated, so every member must get the latest. The layer echoes it.
+    BacklogNotice,
 }
 
 impl Topic {
@@ -27,6 +29,7 @@ impl Topic {
                 sync_info.timeout_certificate.as_ref().map(|certificate| certificate.view),
             )),
             (Peer::Producer(_), Message::Probe(probe)) => Some(Self::Probe(probe.probe_id)),
+            (Peer::Producer(_), Message::BacklogNotice { .. }) => Some(Self::BacklogNotice),
             (Peer::Producer(_), Message::EntryPreview { entries, .. }) => {
                 Some(Self::Preview(entries.first()?.round))
             }
@@ -34,19 +37,21 @@ impl Topic {
         }
     }
 
-    /// The broadcast that `message` answers.
-    pub(crate) fn from_reply(message: &Message) -> Option<Self> {
-        match *message {
-            Message::Vote(vote) => Some(Self::Proposal(vote.data.rank)),
-            Message::ProbeReply { probe_id, .. } => Some(Self::Probe(probe_id)),
-            Message::PreviewVerified { round } => Some(Self::Preview(round)),
-            _ => None,
+    pub(crate) fn is_answered_by(self, message: &Message) -> bool {
+        match (self, message) {
+            (Self::Proposal(rank), Message::Vote(vote)) => vote.data.rank == rank,
+            // After a hostile turn, all validators may refuse the next leader's first proposal.
+            (Self::Proposal(_), Message::DeferredCertificate(_) | Message::SyncResponse(_)) => true,
+            (Self::Probe(id), Message::ProbeReply { probe_id, .. }) => id == *probe_id,
+            (Self::Preview(first_round), Message::PreviewVerified { round }) => first_round == *round,
+            (Self::BacklogNotice, Message::BacklogNotice { .. }) => true,
+            _ => false,
         }
     }
 
     /// Whether a member replies at once, so that a missing reply indicates a faulty route.
     pub(crate) fn has_prompt_reply(self) -> bool {
-        matches!(self, Self::Proposal(_) | Self::Probe(_))
+        matches!(self, Self::Proposal(_) | Self::Probe(_) | Self::BacklogNotice)
     }
 }
 
