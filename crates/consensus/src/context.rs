@@ -19,6 +19,8 @@ pub(crate) struct Context {
     /// See `Now::unix_ms`.
     pub unix_ms: u64,
     pub timing: Timing,
+    /// The slow path's interval, in multiples of `RETRANSMISSION_INTERVAL`. The validators take turns within it.
+    pub slow_path_factor: u32,
     pub view: View,
     pub leader: ValidatorIndex,
     /// The leaders of the current epoch.

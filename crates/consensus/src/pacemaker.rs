@@ -153,9 +153,13 @@ impl Pacemaker {
             return effects.timers.stop_timer(Timer::Retransmission);
         }
         // The timer runs on across views, so that no sequence of views keeps this validator silent.
-        effects.timers.start_timer(Timer::Retransmission, RETRANSMISSION_INTERVAL);
+        let phase = u32::from(context.index.0) % context.slow_path_factor;
+        effects.timers.start_timer(Timer::Retransmission, RETRANSMISSION_INTERVAL * (1 + phase));
         if effects.timers.has_expired(Timer::Retransmission) {
-            effects.timers.set_timer(Timer::Retransmission, context.now + RETRANSMISSION_INTERVAL);
+            effects.timers.set_timer(
+                Timer::Retransmission,
+                context.now + RETRANSMISSION_INTERVAL * context.slow_path_factor,
+            );
             effects.send_after_fsync(self.rotate_recipients(context), build_message());
             effects.report_event(Event::Retransmitted);
         }

@@ -42,7 +42,7 @@ use crate::slow_disk::SlowDisk;
 use crate::startup::Startup;
 use crate::sync::BlockSync;
 use crate::timers::Timer;
-use crate::timing::Timing;
+use crate::timing::{Timing, compute_slow_path_factor};
 use crate::view::ViewTracker;
 use crate::voter::{HeldProposal, Voter};
 
@@ -125,6 +125,7 @@ impl Replica {
             signer_history: SignerHistory::new(committee.get_validator_count()),
             misconduct: MisconductReporter::default(),
             context: Context {
+                slow_path_factor: compute_slow_path_factor(&tuning, committee.get_validator_count()),
                 committee,
                 index,
                 mac_keys,

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use wildgate_types::ProducerId;
+use wildgate_types::{ProducerId, Tuning};
 
 /// Between the copies of any message that is repeated until it has its effect. An idle leader proposes as often.
 pub const RETRANSMISSION_INTERVAL: Duration = Duration::from_secs(1);
@@ -28,6 +28,14 @@ const REPORT_LIFETIME_FACTOR: u32 = 4;
 const SUPERSEDED_REPORT_LIFETIME: Duration = Duration::from_secs(5);
 /// A producer repeats its `TransferNotice` once per `RETRANSMISSION_INTERVAL` while the transfer runs.
 const TRANSFER_NOTICE_LIFETIME: Duration = Duration::from_secs(5);
+
+/// With relays, the validators send a leader at most this many messages of the slow path per `RETRANSMISSION_INTERVAL`.
+const MAX_SLOW_PATH_MESSAGE_COUNT: usize = 125;
+
+/// The slow path is direct, and would otherwise fill the core of each leader that needs relays.
+pub(crate) fn compute_slow_path_factor(tuning: &Tuning, validator_count: usize) -> u32 {
+    if tuning.has_relays { validator_count.div_ceil(MAX_SLOW_PATH_MESSAGE_COUNT) as u32 } else { 1 }
+}
 
 /// A producer's latest `TransferNotice`.
 struct Transfer {

@@ -6,12 +6,15 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wildgate_consensus::Envelope;
-use wildgate_types::{Committee, EncryptedReply, Message, MessageId, Peer, RelayMessage, ValidatorIndex};
+use wildgate_types::{
+    Committee, EncryptedReply, Message, MessageId, Peer, RelayMessage, SignerSet, ValidatorIndex,
+};
 
 use crate::cipher::{Cipher, SecretSource};
 use crate::forwarder::{Bundle, Forwarder};
 use crate::member::{EntryOutcome, Member, RoutedReply};
 use crate::origin::Origin;
+use crate::routes::get_home_group;
 use crate::topic::Topic;
 
 pub struct RelayConfig {
@@ -89,6 +92,27 @@ impl RelayLayer {
     /// Derives the secrets that this node's first broadcast would otherwise wait for.
     pub fn load_secrets(&mut self) {
         self.committee.list_validators().for_each(|index| _ = self.cipher.load_secret(index.into()));
+    }
+
+    /// For a validator that leads or is about to. Draws its relays, preferably among `signers`, unless it has some.
+    pub fn prepare_turn(&mut self, signers: &SignerSet) -> Vec<ValidatorIndex> {
+        self.load_secrets();
+        self.origin.load_routes(Some(signers)).list_relays().to_vec()
+    }
+
+    /// For a validator that does not lead soon. Its next turn then has a new draw.
+    pub fn cancel_turn(&mut self) {
+        if !may_use_relays(self.leaders, self.identity) {
+            self.origin.clear_state();
+        }
+    }
+
+    /// The members that validator `index` starts with whenever it is drawn as a relay, itself included.
+    pub fn list_home_group(&self, index: ValidatorIndex) -> impl Iterator<Item = ValidatorIndex> {
+        let group = get_home_group(&self.committee, index);
+        self.committee
+            .list_validators()
+            .filter(move |&member| get_home_group(&self.committee, member) == group)
     }
 
     /// Returns the messages for the state machine, each with its authenticated sender.

@@ -12,4 +12,4 @@ mod topic;
 
 pub use cipher::{SecretSource, create_secret_source};
 pub use layer::{RelayConfig, RelayLayer};
-pub use topic::Topic;
+pub use topic::{FIRST_DIRECT_ATTEMPT, Topic};

@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use wildgate_consensus::Envelope;
 use wildgate_types::limits::MAX_RELAYED_MESSAGE_BYTES;
 use wildgate_types::{
-    Committee, EncryptedReply, Epoch, Message, MessageId, Peer, ValidatorIndex, encode_value,
+    Committee, EncryptedReply, Epoch, Message, MessageId, Peer, SignerSet, ValidatorIndex, encode_value,
 };
 
 use crate::broadcast::{Attempt, Broadcast, Encoding, find_common_prefix};
@@ -23,8 +23,9 @@ pub(crate) struct Origin {
     block_interval: Duration,
     pub round_trip: Duration,
     generator: ChaCha8Rng,
-    /// With the epoch for which they were drawn.
-    routes: Option<(Epoch, Routes)>,
+    routes: Option<Routes>,
+    /// For which a producer has drawn `routes`.
+    epoch: Epoch,
     /// The oldest first.
     broadcasts: VecDeque<Broadcast>,
 }
@@ -44,6 +45,7 @@ impl Origin {
             round_trip: Duration::ZERO,
             generator,
             routes,
+            epoch: Epoch::default(),
             broadcasts,
         }
     }
@@ -51,6 +53,13 @@ impl Origin {
     /// Releases the state of a turn that has ended.
     pub fn clear_state(&mut self) {
         (self.routes, self.broadcasts) = (None, VecDeque::new());
+    }
+
+    /// Keeps the routes that exist.
+    pub fn load_routes(&mut self, signers: Option<&SignerSet>) -> &Routes {
+        self.routes.get_or_insert_with(|| {
+            Routes::draw_routes(&self.committee, self.identity, signers, &mut self.generator)
+        })
     }
 
     /// Sends `envelopes`, which all have `topic`, through relays or directly.
@@ -86,12 +95,13 @@ impl Origin {
             return;
         }
         let Some(encodings) = self.encode_messages(envelopes) else { return };
-        self.routes.take_if(|(epoch, _)| state.is_some_and(|state| state.view.epoch > *epoch));
-        let (_, routes) = self.routes.get_or_insert_with(|| {
-            let signers = state.map(|state| &state.certificate.aggregate.signers);
-            let routes = Routes::draw_routes(&self.committee, self.identity, signers, &mut self.generator);
-            (state.map(|state| state.view.epoch).unwrap_or_default(), routes)
-        });
+        // A producer's relays would otherwise be hostile ever more often, since only those can always avoid a replacement.
+        if let (Peer::Producer(_), Some(state)) = (self.identity, state)
+            && state.view.epoch > self.epoch
+        {
+            (self.routes, self.epoch) = (None, state.view.epoch);
+        }
+        let routes = self.load_routes(state.map(|state| &state.certificate.aggregate.signers));
         let mut broadcast = Broadcast::new(now, topic, cipher.allocate_id(), find_common_prefix(&encodings));
         broadcast.add_members(now, &encodings, routes, cipher, output);
         push_bounded(&mut self.broadcasts, OPEN_BROADCAST_COUNT, broadcast);
@@ -107,7 +117,7 @@ impl Origin {
         cipher: &mut Cipher,
         output: &mut Vec<Envelope>,
     ) {
-        let (Some((_, routes)), first) = (&self.routes, &mut self.broadcasts[index]) else { return };
+        let (Some(routes), first) = (&self.routes, &mut self.broadcasts[index]) else { return };
         let mut encodings = Vec::new();
         envelopes.retain(|Envelope { recipients, message }| {
             let [Peer::Validator(member)] = recipients[..] else { return true };
@@ -184,7 +194,7 @@ impl Origin {
         lacks_quorum: impl Fn(Topic) -> bool,
         output: &mut Vec<Envelope>,
     ) {
-        let Some((_, routes)) = &mut self.routes else { return };
+        let Some(routes) = &mut self.routes else { return };
         for broadcast in &mut self.broadcasts {
             if broadcast.get_retry_time(self.block_interval, self.round_trip).is_none_or(|time| time > now) {
                 continue;

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::SliceRandom;
 use wildgate_types::limits::{MAX_RELAY_GROUP_SIZE, MAX_VALIDATOR_COUNT};
 use wildgate_types::{Committee, Peer, SignerSet, ValidatorIndex};
 
@@ -20,32 +20,46 @@ pub(crate) struct Routes {
     relays: Vec<ValidatorIndex>,
     /// By member.
     groups: BTreeMap<ValidatorIndex, usize>,
-    /// The validators that relays are drawn from.
+    /// The validators that replace relays.
     candidates: Vec<ValidatorIndex>,
 }
 
+fn count_groups(committee: &Committee) -> usize {
+    committee.get_validator_count().isqrt()
+}
+
+/// The group of `validator` in every origin's first assignment. It is fixed, so that its connections can be open in advance.
+pub(crate) fn get_home_group(committee: &Committee, validator: ValidatorIndex) -> usize {
+    validator.to_usize() % count_groups(committee)
+}
+
 impl Routes {
-    /// The relays are among `signers`, which excludes the validators that are silent or down, unless those are too few.
+    /// Prefers `signers` as relays, which excludes the validators that are silent or down.
     pub fn draw_routes(
         committee: &Committee,
         origin: Peer,
         signers: Option<&SignerSet>,
         generator: &mut impl Rng,
     ) -> Self {
-        let group_count = committee.get_validator_count().isqrt();
         let mut members: Vec<_> =
             committee.list_validators().filter(|&index| origin != index.into()).collect();
-        let mut candidates = members.clone();
-        candidates.retain(|&index| signers.is_some_and(|signers| signers.contains(index)));
-        if candidates.len() < group_count {
-            candidates.clone_from(&members);
-        }
-        let relays: Vec<_> = candidates.choose_multiple(generator, group_count).copied().collect();
-        members.retain(|member| !relays.contains(member));
+        let groups: BTreeMap<_, _> =
+            members.iter().map(|&member| (member, get_home_group(committee, member))).collect();
+        let is_signer = |member: &ValidatorIndex| signers.is_some_and(|signers| signers.contains(*member));
         members.shuffle(generator);
-        // Each relay is in its own group, and so has seen the message that starts its origin's view.
-        let groups = relays.iter().copied().chain(members).zip((0..group_count).cycle()).collect();
-        Self { relays, groups, candidates }
+        members.sort_by_key(|member| !is_signer(member));
+        let find_relay = |group| {
+            *members.iter().find(|member| groups[member] == group).expect("a group has two validators")
+        };
+        let relays = (0..count_groups(committee)).map(find_relay).collect();
+        if members.iter().any(is_signer) {
+            members.retain(is_signer);
+        }
+        Self { relays, groups, candidates: members }
+    }
+
+    pub fn list_relays(&self) -> &[ValidatorIndex] {
+        &self.relays
     }
 
     pub fn get_relay(&self, member: ValidatorIndex) -> ValidatorIndex {
@@ -55,7 +69,7 @@ impl Routes {
     /// Moves `members` to random groups, the empty ones first, and replaces the relay of each group that is empty without
     /// them. A validator among `members` becomes a relay only if all candidates are.
     pub fn move_members(&mut self, members: &BTreeSet<ValidatorIndex>, generator: &mut impl Rng) {
-        let group_size = self.groups.len().div_ceil(self.relays.len());
+        let group_size = self.groups.len() / self.relays.len() + 1;
         let mut sizes = vec![0; self.relays.len()];
         for (member, &group) in &self.groups {
             sizes[group] += usize::from(!members.contains(member));

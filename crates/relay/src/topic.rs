@@ -3,7 +3,7 @@
 use wildgate_types::{Message, Peer, Probe, QuorumCertificate, Rank, Round, View};
 
 /// From this attempt of an epoch on, a view's messages are direct until it has a certificate.
-const FIRST_DIRECT_ATTEMPT: u32 = 8;
+pub const FIRST_DIRECT_ATTEMPT: u32 = 8;
 
 /// Names a broadcast among those of its origin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,6 +1,7 @@
 //! Decides when to dial a peer, and retries until its link is connected.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tokio::net::TcpStream;
@@ -51,10 +52,10 @@ pub(crate) fn find_address(addresses: &AddressBook, identity: Peer, peer: Peer) 
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum DialPriority {
+pub enum DialPriority {
     /// A validator's first dial to a peer waits for its `DialWindow`.
     Normal,
-    /// A leader's dials, which no peer that is slow to answer may delay.
+    /// A leader's or a relay's dials, which no peer that is slow to answer may delay.
     Urgent,
 }
 
@@ -103,7 +104,7 @@ async fn dial_until_connected(endpoint: Arc<Endpoint>, peer: Peer, priority: Dia
     let mut slot = None;
     if is_validator && priority == DialPriority::Normal && !link.is_down() {
         slot = endpoint.dial_window.acquire_slot().await;
-        if !endpoint.has_mesh && link.release_unused_dialer() {
+        if !endpoint.has_mesh && !link.is_held.load(Ordering::Relaxed) && link.release_unused_dialer() {
             return;
         }
     }

@@ -1,6 +1,6 @@
 //! The state that a transport's handle, its poller and its tasks share.
 
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Instant;
 
 use tokio::runtime::Handle;
@@ -20,8 +20,6 @@ pub(crate) struct Endpoint {
     pub links: LinkTable,
     /// Whether validators connect to each other ahead of need.
     pub has_mesh: bool,
-    /// Whether this validator leads or is about to, and so keeps its idle connections open.
-    pub is_leader_turn_near: AtomicBool,
     pub dial_window: DialWindow,
     /// The origin of the rate limits' clock.
     pub start_time: Instant,

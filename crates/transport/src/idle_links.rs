@@ -13,7 +13,7 @@ use crate::poller::Notice;
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A link is closed at this many consecutive checks without traffic.
 const CLOSE_CHECK_COUNT: u32 = 7;
-/// A leader sends a keepalive at this many, well before its peer would close the link.
+/// A held link gets a keepalive at this many, well before its peer would close the link.
 const KEEPALIVE_CHECK_COUNT: u32 = 3;
 
 pub(crate) async fn schedule_idle_checks(endpoint: Arc<Endpoint>) {
@@ -25,21 +25,18 @@ pub(crate) async fn schedule_idle_checks(endpoint: Arc<Endpoint>) {
 
 /// Only the poller may call this.
 pub(crate) fn check_idle_links(endpoint: &Endpoint) {
-    let is_leader_turn_near = endpoint.is_leader_turn_near.load(Ordering::Relaxed);
     for link in endpoint.links.iter().filter(|link| matches!(link.peer, Peer::Validator(_))) {
         if link.idle_check_count.fetch_add(1, Ordering::Relaxed) + 1 >= CLOSE_CHECK_COUNT
-            && !is_leader_turn_near
+            && !link.is_held.load(Ordering::Relaxed)
         {
             link.close_connections();
         }
     }
-    if is_leader_turn_near {
-        send_keepalives(endpoint);
-    }
+    send_keepalives(endpoint);
 }
 
 pub(crate) fn send_keepalives(endpoint: &Endpoint) {
-    for link in endpoint.links.iter() {
+    for link in endpoint.links.iter().filter(|link| link.is_held.load(Ordering::Relaxed)) {
         if link.idle_check_count.load(Ordering::Relaxed) >= KEEPALIVE_CHECK_COUNT {
             link.send_keepalive();
         }

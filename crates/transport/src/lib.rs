@@ -39,11 +39,11 @@ mod read_buffer;
 mod round_trip;
 mod traffic;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -51,12 +51,12 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use wildgate_node::{AddressBook, NodeFaults};
-use wildgate_types::{Committee, Message, NodeKeys, Peer};
+use wildgate_types::{Committee, Message, NodeKeys, Peer, ValidatorIndex};
 
 pub use crate::async_poller::AsyncPoller;
 use crate::block_requests::BlockRequests;
 use crate::dial_window::DialWindow;
-use crate::dialer::DialPriority;
+pub use crate::dialer::DialPriority;
 use crate::endpoint::Endpoint;
 pub use crate::event::{EventReceiver, TransportEvent};
 use crate::handshake::Credentials;
@@ -118,7 +118,6 @@ impl Transport {
         let endpoint = Arc::new(Endpoint {
             links: LinkTable::new(&committee, identity, create_link),
             has_mesh: addresses.validators.len() <= dialer::MAX_MESH_VALIDATOR_COUNT,
-            is_leader_turn_near: AtomicBool::default(),
             dial_window: DialWindow::new(committee.get_validator_count()),
             credentials: Credentials::new(committee, identity, keys, &addresses.instance_id),
             throttle_count: AtomicU64::default(),
@@ -199,8 +198,8 @@ impl Transport {
             }
         }
         if !unconnected.is_empty() {
-            let is_proposal = matches!(message, Message::Proposal(_));
-            let priority = if is_proposal { DialPriority::Urgent } else { DialPriority::Normal };
+            let is_urgent = matches!(message, Message::Proposal(_) | Message::Relay(_));
+            let priority = if is_urgent { DialPriority::Urgent } else { DialPriority::Normal };
             dialer::ensure_dialers(endpoint, unconnected, priority);
         }
         self.traffic.lock().record_frames(message, &frame, message_count, dropped_count);
@@ -211,18 +210,19 @@ impl Transport {
         self.endpoint.has_mesh
     }
 
-    /// Dials every validator that is not connected, for a validator that is about to lead. The connections stay open
-    /// until [`Self::release_validators`].
-    pub fn connect_validators(&self) {
-        self.endpoint.is_leader_turn_near.store(true, Ordering::Relaxed);
-        idle_links::send_keepalives(&self.endpoint);
-        let links = self.endpoint.links.iter().filter(|link| matches!(link.peer, Peer::Validator(_)));
-        dialer::ensure_dialers(&self.endpoint, links.collect(), DialPriority::Urgent);
-    }
-
-    /// Lets the connections to validators close once they are idle, unless there is a mesh.
-    pub fn release_validators(&self) {
-        self.endpoint.is_leader_turn_near.store(false, Ordering::Relaxed);
+    /// Dials those of `validators` that are not connected, and keeps their connections open until a call without them.
+    /// Those to other validators close once they are idle, unless there is a mesh.
+    pub fn hold_connections(&self, validators: &BTreeSet<ValidatorIndex>, priority: DialPriority) {
+        let mut held_links = Vec::new();
+        for link in self.endpoint.links.iter() {
+            let is_held = matches!(link.peer, Peer::Validator(index) if validators.contains(&index));
+            link.is_held.store(is_held, Ordering::Relaxed);
+            held_links.extend(is_held.then_some(link));
+        }
+        if !held_links.is_empty() {
+            idle_links::send_keepalives(&self.endpoint);
+            dialer::ensure_dialers(&self.endpoint, held_links, priority);
+        }
     }
 
     /// Ends the current or the next wait in [`Poller::poll_sockets`].

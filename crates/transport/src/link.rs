@@ -4,7 +4,7 @@
 //! closes the other's: a link reads from both and writes to the newer one.
 
 use std::net::Shutdown;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -55,6 +55,8 @@ pub(crate) struct Link {
     pub demand: Notify,
     /// The idle checks since the latest traffic in either direction.
     pub idle_check_count: AtomicU32,
+    /// See `Transport::hold_connections`.
+    pub is_held: AtomicBool,
     byte_limit: usize,
     state: Mutex<LinkState>,
 }
@@ -107,6 +109,7 @@ impl Link {
             address,
             demand: Notify::new(),
             idle_check_count: AtomicU32::default(),
+            is_held: AtomicBool::default(),
             byte_limit,
             state: Mutex::default(),
         }

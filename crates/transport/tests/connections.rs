@@ -9,7 +9,7 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use wildgate_node::{AddressBook, Delay, NodeAddresses, NodeFaults};
-use wildgate_transport::{AsyncPoller, EventReceiver, Transport, TransportEvent};
+use wildgate_transport::{AsyncPoller, DialPriority, EventReceiver, Transport, TransportEvent};
 use wildgate_types::{
     ByteArray, Committee, Height, Message, NodeKeys, OperatorIndex, Parameters, Peer, ProducerId, Shard,
     ValidatorIndex, encode_value, generate_genesis,
@@ -529,10 +529,20 @@ async fn idle_connection_without_a_mesh_closes_and_its_peer_is_not_down() {
 async fn next_leader_keeps_its_idle_connections() {
     let network = create_crowded_network();
     let (first, second) = network.start_pair().await;
-    second.transport.connect_validators();
+    second.transport.hold_connections(&(0..4).map(ValidatorIndex).collect(), DialPriority::Urgent);
     advance_past_idle_timeout().await;
     assert!(first.transport.is_connected(SECOND) && second.transport.is_connected(FIRST));
-    second.transport.release_validators();
+    second.transport.hold_connections(&Default::default(), DialPriority::Urgent);
     advance_past_idle_timeout().await;
     assert!(!first.transport.is_connected(SECOND) && !second.transport.is_connected(FIRST));
+}
+
+#[tokio::test]
+async fn held_connection_is_dialed_without_a_message_and_outlasts_the_idle_timeout() {
+    let network = create_crowded_network();
+    let (mut first, second) = (network.start_node(FIRST), network.start_node(SECOND));
+    second.transport.hold_connections(&[ValidatorIndex(0)].into(), DialPriority::Normal);
+    first.wait_for_event(TransportEvent::Connected(SECOND)).await;
+    advance_past_idle_timeout().await;
+    assert!(first.transport.is_connected(SECOND) && second.transport.is_connected(FIRST));
 }

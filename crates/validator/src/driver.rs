@@ -23,7 +23,7 @@ use wildgate_node::{
 use wildgate_relay::RelayLayer;
 use wildgate_shards::{RequestQueue, ShardRequest};
 use wildgate_storage::{Log, LogReader};
-use wildgate_transport::{Poller, RoundTripSampler, TransportEvent};
+use wildgate_transport::{DialPriority, Poller, RoundTripSampler, TransportEvent};
 use wildgate_types::limits::MAX_URGENT_SYNC_BLOCK_COUNT;
 use wildgate_types::{
     Block, BlockData, CommittedSegment, Committee, Height, LogRecord, Message, Peer, ProducerId,
@@ -144,9 +144,6 @@ impl Driver {
         early_events.into_iter().try_for_each(|event| self.handle_transport_event(event))?;
         self.update_forecast();
         loop {
-            if self.forecast.get_turn_distance() <= PROMOTED_SUCCESSOR_COUNT {
-                self.relay_layer.iter_mut().for_each(|layer| layer.load_secrets());
-            }
             self.run_role(true)?;
             let (validator, (client, server)) = (self.validator.clone(), create_fsync_channel());
             let run_follower = || {
@@ -229,16 +226,18 @@ impl Driver {
         Ok(())
     }
 
-    /// Without a mesh, the next leader connects to all validators.
+    /// Without a mesh, the next leader connects to all validators, or else to its relays.
     fn update_forecast(&mut self) {
-        let Validator { transport, reader, .. } = &*self.validator;
-        if !self.forecast.update_distance(&self.participant, reader) || transport.has_mesh() {
+        if !self.forecast.update_distance(&self.participant, &self.validator.reader) {
             return;
         }
-        if self.forecast.get_turn_distance() <= 1 {
-            transport.connect_validators();
-        } else {
-            transport.release_validators();
+        let peers = self.plan_relay_connections();
+        let Validator { committee, transport, .. } = &*self.validator;
+        if !transport.has_mesh() {
+            let is_next = self.forecast.get_turn_distance() <= 1;
+            let peers = peers.unwrap_or_else(|| committee.list_validators().filter(|_| is_next).collect());
+            transport
+                .hold_connections(&peers, if is_next { DialPriority::Urgent } else { DialPriority::Normal });
         }
     }
 

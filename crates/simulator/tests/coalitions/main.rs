@@ -9,6 +9,7 @@ mod forger;
 mod hidden_block;
 #[expect(dead_code, reason = "shared with other tests")]
 mod measurement;
+mod relays;
 mod schedule_capture;
 mod stall_bounds;
 #[path = "../simulation/support.rs"]

@@ -1,14 +1,15 @@
 //! The driver's calls to the relay layer, which exists only with `Tuning::has_relays`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use wildgate_consensus::{Envelope, Input};
 use wildgate_node::NodeConfig;
-use wildgate_relay::{RelayConfig, RelayLayer, Topic, create_secret_source};
+use wildgate_relay::{FIRST_DIRECT_ATTEMPT, RelayConfig, RelayLayer, Topic, create_secret_source};
 use wildgate_types::{Committee, Message, Peer, ValidatorIndex};
 
-use super::Driver;
+use super::{Driver, PROMOTED_SUCCESSOR_COUNT};
 
 pub(crate) fn create_relay_layer(
     config: &NodeConfig,
@@ -52,6 +53,23 @@ impl Driver {
         {
             self.validator.transport.multicast(recipients, &message);
         }
+    }
+
+    /// Prepares a turn that is near, and returns the validators to stay connected to. `None` means those of a star.
+    pub(super) fn plan_relay_connections(&mut self) -> Option<BTreeSet<ValidatorIndex>> {
+        let (layer, index) = (self.relay_layer.as_mut()?, self.participant.get_index());
+        // Of two validators in a home group, the lower one holds the connection.
+        let mut peers: BTreeSet<_> = layer.list_home_group(index).filter(|&peer| peer > index).collect();
+        let distance = self.forecast.get_turn_distance();
+        if distance <= PROMOTED_SUCCESSOR_COUNT {
+            let certificate = self.participant.build_sync_info().highest_certificate;
+            peers.extend(layer.prepare_turn(&certificate.aggregate.signers));
+        } else {
+            layer.cancel_turn();
+        }
+        let is_star_next =
+            distance <= 1 && self.participant.get_view().attempt + distance as u32 >= FIRST_DIRECT_ATTEMPT;
+        (!is_star_next).then_some(peers)
     }
 
     pub(super) fn get_relay_deadline(&self) -> Duration {
