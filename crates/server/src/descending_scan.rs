@@ -14,11 +14,14 @@ use wildgate_types::Position;
 use crate::read_trace::ReadCursor;
 use crate::reader::{ReadError, ReadState};
 use crate::scan::{Scan, ScanOutput, ScannedRecord};
-use crate::scheduler::ReadSize;
+use crate::scheduler::{LogRegion, ReadSize};
 use crate::shared_scan::find_candidate;
 
 /// A scan that has loaded this many batches without a match returns its permit to the scheduler.
 const MAX_MISS_COUNT: usize = 16;
+/// A scan whose batches exceed this many records starts again as a bulk read of the backlog. It would otherwise read far
+/// into the log at the priority of writes, and ahead of the lookups.
+const MAX_SHORT_RECORD_COUNT: usize = 1 << 13;
 /// A validator fetches each batch from other nodes, and these fetches overlap.
 const MAX_CONCURRENT_LOAD_COUNT: usize = 6;
 
@@ -26,18 +29,20 @@ const MAX_CONCURRENT_LOAD_COUNT: usize = 6;
 pub(crate) async fn read_descending_page(mut reader: ReadState, scan: Scan) -> Result<Response, Problem> {
     reader.check_readable()?;
     let end_position = reader.get_end_position().min(Position(scan.position.0.saturating_add(1)));
-    let mut cursor = DescendingScan { scan, end_position };
+    let size = ReadSize::from_entry_count(end_position.0.min(scan.limit as u64));
+    let mut cursor = DescendingScan { scan, end_position, max_record_count: MAX_SHORT_RECORD_COUNT };
+    let mut queue = (reader.find_region(end_position), size);
     loop {
-        reader.region = reader.find_region(cursor.end_position);
-        let size = ReadSize::from_entry_count(cursor.end_position.0.min(cursor.scan.limit as u64));
+        reader.region = queue.0;
         let (position, page) =
-            reader.schedule_batch_read(size, |reader| cursor.clone().read_step(reader)).await?;
+            reader.schedule_batch_read(queue.1, |reader| cursor.clone().read_step(reader)).await?;
         if let Some(page) = page {
             let mut response = reader.build_json_response(page);
             response.extensions_mut().insert(ReadCursor::Page(position.0..end_position.0));
             return Ok(response);
         }
-        cursor.end_position = position;
+        (cursor.end_position, cursor.max_record_count) = (position, usize::MAX);
+        queue = (LogRegion::Backlog, ReadSize::Bulk);
     }
 }
 
@@ -46,14 +51,17 @@ struct DescendingScan {
     scan: Scan,
     /// The positions below this one have not been examined.
     end_position: Position,
+    /// Of the batches of one step.
+    max_record_count: usize,
 }
 
 impl DescendingScan {
-    /// Returns the new `end_position`, and the page unless the step has ended after `MAX_MISS_COUNT` batches.
+    /// Returns the new `end_position`, and the page unless the step has ended at `MAX_MISS_COUNT` or `max_record_count`.
     async fn read_step(mut self, reader: ReadState) -> Result<(Position, Option<Bytes>), ReadError> {
         let (mut output, max_bytes) = (ScanOutput::default(), reader.budget.get_page_limit(1));
         let editor = reader.source.get_editor();
-        let (mut window_length, mut miss_count) = (1_u64, 0);
+        let (mut window_length, mut miss_count, mut record_count) = (1_u64, 0, 0);
+        let mut restart_position = self.end_position;
         'page: while self.end_position.0 > 0 {
             let first_position = reader.index.read_retained().first_position;
             if self.end_position <= first_position {
@@ -84,13 +92,20 @@ impl DescendingScan {
                 }
                 self.end_position = batch.first_position;
                 output.count_batch();
-                miss_count += usize::from(output.bytes.is_empty());
+                record_count += batch.records.count_records();
+                if output.bytes.is_empty() {
+                    (miss_count, restart_position) = (miss_count + 1, self.end_position);
+                }
                 if output.is_overdue() {
                     break 'page;
                 }
-                if miss_count == MAX_MISS_COUNT {
-                    return Ok((self.end_position, None));
+                if (miss_count == MAX_MISS_COUNT || record_count > self.max_record_count)
+                    && self.end_position.0 > 0
+                {
+                    return Ok((restart_position, None));
                 }
+                // Other reads share this thread, and a stored batch is loaded without suspending.
+                tokio::task::yield_now().await;
             }
             self.end_position = self.end_position.min(window.start);
             window_length = window_length.saturating_mul(2);
@@ -131,6 +146,7 @@ mod tests {
     use super::*;
     use crate::loaded_batch::EntryKind;
     use crate::scan::ScanFormat;
+    use crate::scheduler::BatchAccess;
     use crate::test_log::TestLog;
 
     const FORMAT: ScanFormat = ScanFormat {
@@ -186,6 +202,25 @@ mod tests {
             }
             assert_eq!(actual, Vec::from_iter((0..=from).rev().filter(is_match)), "{prefix:?} from {from}");
         }
+    }
+
+    #[tokio::test]
+    async fn only_a_long_scan_waits_for_the_bulk_reads_of_the_backlog() {
+        let (log, reader) = TestLog::create_reader();
+        (0..20).for_each(|_| {
+            log.append_batch((0..1_000).map(|index| format_record(if index == 0 { "a" } else { "b" })))
+        });
+        let bulk_read = reader.scheduler.run_read(
+            LogRegion::Backlog,
+            BatchAccess::Local,
+            ReadSize::Bulk,
+            std::future::pending::<()>(),
+        );
+        assert_eq!(read_page(&reader, Some("a"), u64::MAX, 2).await.positions, [19_000, 18_000]);
+        let mut long_scan = std::pin::pin!(read_page(&reader, Some("a"), u64::MAX, 20));
+        assert!(tokio::time::timeout(std::time::Duration::from_millis(300), &mut long_scan).await.is_err());
+        drop(bulk_read);
+        assert_eq!(long_scan.await.positions, Vec::from_iter((0..20).rev().map(|index| index * 1_000)));
     }
 
     #[tokio::test]
