@@ -6,7 +6,7 @@ use ark_ec::{AffineRepr, CurveGroup};
 use ark_ff::{AdditiveGroup, BigInt, BigInteger, Field, PrimeField};
 use proptest::prelude::*;
 
-use crate::curve::{Fq2, G1Affine, G2Affine};
+use crate::curve::{Fq2, G1Affine, G2Affine, G2Projective};
 use crate::field::{Fq, convert_fq, is_square, sum_portable_products};
 use crate::hashing::HashedMessage;
 use crate::multiplication::{RecodedScalar, WINDOW_BITS};
@@ -124,6 +124,23 @@ fn identity_is_neither_a_signature_nor_a_key() {
     assert_eq!(PublicKey::decode_keys([&[0; PUBLIC_KEY_BYTES]]), Err(0));
     let keys = KeySet::new(vec![key, PublicKey(-key.0)]);
     assert_eq!([keys.sum_keys(|_| true), keys.sum_keys(|_| false)], [None, None]);
+}
+
+#[test]
+fn sum_of_keys_does_not_depend_on_the_earlier_sums() {
+    let keys: Vec<_> = (1..=7).map(|seed| create_key(seed).derive_public_key()).collect();
+    let key_set = KeySet::new(keys.clone());
+    // Every subset, in an order with near and distant neighbors.
+    for bitmap in (1..128).chain((1..128).map(|index| index * 37 % 128)) {
+        let is_signer = |index: usize| bitmap >> index & 1 == 1;
+        let expected: G2Projective =
+            (0..7).filter(|&index| is_signer(index)).map(|index| keys[index].0).sum();
+        assert_eq!(
+            key_set.sum_keys(is_signer),
+            Some(PublicKey(expected.into_affine())),
+            "bitmap is {bitmap}"
+        );
+    }
 }
 
 #[test]

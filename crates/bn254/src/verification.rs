@@ -1,6 +1,6 @@
 //! Sums of keys, and one pairing check for any number of signatures.
 
-use std::sync::LazyLock;
+use std::sync::{LazyLock, Mutex};
 
 use ark_bn254::Fr;
 use ark_ec::pairing::Pairing;
@@ -13,24 +13,50 @@ use crate::hashing::HashedMessage;
 use crate::multiplication::RecodedScalar;
 use crate::{PublicKey, Signature};
 
-/// A committee's keys, with their sum.
+/// The sum of some of a committee's keys.
+#[derive(Clone)]
+struct SubsetSum {
+    /// By key.
+    is_included: Vec<bool>,
+    sum: G2Projective,
+}
+
+/// A committee's keys.
 pub struct KeySet {
     keys: Vec<PublicKey>,
-    total: G2Projective,
+    /// Of no key, and of all.
+    fixed_sums: [SubsetSum; 2],
+    /// The last sum of a majority. Consecutive certificates have nearly the same signers.
+    last_sum: Mutex<SubsetSum>,
 }
 
 impl KeySet {
     pub fn new(keys: Vec<PublicKey>) -> Self {
-        Self { total: keys.iter().map(|key| key.0).sum(), keys }
+        let fixed_sums = [(false, G2Projective::zero()), (true, keys.iter().map(|key| key.0).sum())]
+            .map(|(is_included, sum)| SubsetSum { is_included: vec![is_included; keys.len()], sum });
+        Self { last_sum: Mutex::new(fixed_sums[1].clone()), fixed_sums, keys }
     }
 
-    /// `None` if the sum is the identity. For a majority it subtracts the other keys from the total.
+    /// `None` if the sum is the identity. It starts from the known sum that differs in the fewest keys.
     pub fn sum_keys(&self, is_signer: impl Fn(usize) -> bool) -> Option<PublicKey> {
-        let is_majority =
-            2 * (0..self.keys.len()).filter(|&index| is_signer(index)).count() > self.keys.len();
-        let minority = self.keys.iter().enumerate().filter(|&(index, _)| is_signer(index) != is_majority);
-        let sum: G2Projective = minority.map(|(_, key)| key.0).sum();
-        let sum = if is_majority { self.total - sum } else { sum };
+        let is_included: Vec<_> = (0..self.keys.len()).map(is_signer).collect();
+        let count_changes = |start: &&SubsetSum| {
+            start.is_included.iter().zip(&is_included).filter(|(old, new)| old != new).count()
+        };
+        // No thread waits for another, which may have a lower priority.
+        let mut last_sum = self.last_sum.try_lock().ok();
+        let start = self.fixed_sums.iter().chain(last_sum.as_deref()).min_by_key(count_changes)?;
+        let mut sum = start.sum;
+        for ((key, old), new) in self.keys.iter().zip(&start.is_included).zip(&is_included) {
+            if old != new {
+                sum += if *new { key.0 } else { -key.0 };
+            }
+        }
+        if let Some(last_sum) = &mut last_sum
+            && 2 * count_changes(&&self.fixed_sums[0]) > self.keys.len()
+        {
+            **last_sum = SubsetSum { is_included, sum };
+        }
         (!sum.is_zero()).then(|| PublicKey(sum.into_affine()))
     }
 }

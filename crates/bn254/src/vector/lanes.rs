@@ -178,6 +178,16 @@ impl WideSum {
         }
     }
 
+    /// Adds `other` times `sign`, which is 1 or -1. Limbs may become negative, but the total must not.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn add_sum(&mut self, other: &Self, sign: i64) {
+        for ((limb, &low), &high) in self.low.iter_mut().zip(&other.low).zip(&other.high) {
+            let term = _mm512_mullo_epi64(_mm512_add_epi64(low, high), _mm512_set1_epi64(sign));
+            *limb = _mm512_add_epi64(*limb, term);
+        }
+    }
+
     /// The result is below `sum / R + p`, and is not normalized.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
@@ -187,7 +197,7 @@ impl WideSum {
             let limb = _mm512_add_epi64(self.low[row], self.high[row]);
             let factor = _mm512_madd52lo_epu64(_mm512_setzero_si512(), limb, inverse);
             // The multiple of `p` rounds `limb` up to a multiple of `2^52`, so the carry need not wait for it.
-            let carry = _mm512_srli_epi64::<52>(_mm512_add_epi64(limb, _mm512_set1_epi64(LIMB_MASK as i64)));
+            let carry = _mm512_srai_epi64::<52>(_mm512_add_epi64(limb, _mm512_set1_epi64(LIMB_MASK as i64)));
             self.low[row + 1] = _mm512_add_epi64(self.low[row + 1], carry);
             for column in 0..LIMB_COUNT {
                 self.add_term(row + column, factor, modulus.0[column]);

@@ -1,60 +1,127 @@
-//! The optimal ate pairing. Each pair of points takes one lane for its lines, and they all share one product.
+//! The optimal ate pairing. The lanes hold the products within one step of one pair, and all pairs share one product.
 
 use ark_ec::bn::BnConfig;
 use ark_ec::short_weierstrass::SWCurveConfig;
-use ark_ff::biginteger::arithmetic::find_naf;
-use ark_ff::{AdditiveGroup, CyclotomicMultSubgroup, Field};
+use ark_ff::{AdditiveGroup, BigInt, BigInteger, CyclotomicMultSubgroup, Field};
 
-use super::lanes::{LANE_COUNT, Lanes};
 use super::tower::{ComplexLanes, Fq12Lanes};
 use crate::curve::{Fq2, Fq12, G1Affine, G2Affine, G2Config, PairingConfig};
 
-/// The coefficients of `1`, `w` and `w^3`, before the first two are multiplied by the `y` and `x` of the G1 point.
-type Line = [ComplexLanes; 3];
+/// The lanes of a multiple of the key, in homogeneous coordinates. `W` is `3b * Z`.
+const X: i64 = 0;
+const Y: i64 = 1;
+const Z: i64 = 2;
+const W: i64 = 3;
+/// The lanes of `Pair::constants` as a second operand: the key, the G1 point, `3 * POINT_X`, `-2 * POINT_Y` and 1.
+const KEY_X: i64 = 8;
+const KEY_Y: i64 = 9;
+const POINT_X: i64 = 10;
+const POINT_Y: i64 = 11;
+const TANGENT_X: i64 = 12;
+const TANGENT_Y: i64 = 13;
+const ONE: i64 = 14;
+/// Of the exponentiations by the curve's parameter.
+const WINDOW_BITS: usize = 4;
 
-/// Points of G2 in homogeneous coordinates. The formulas are those of Aranha, Barreto, Longa and Ricardini (2013),
-/// and are defined for the multiples of a key that the Miller loop reaches.
-struct Points {
-    x: ComplexLanes,
-    y: ComplexLanes,
-    z: ComplexLanes,
+/// The formulas are those of Aranha, Barreto, Longa and Ricardini (2013), and are defined for the multiples of a key that
+/// the Miller loop reaches. Each step returns its line at the G1 point, for [`Fq12Lanes::multiply_by_line`].
+struct Pair {
+    multiple: ComplexLanes,
+    /// For the key, and for its negation.
+    constants: [ComplexLanes; 2],
 }
 
-impl Points {
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn load_constants(point: G1Affine, key: G2Affine) -> ComplexLanes {
+    let [x, y] = [point.x, point.y].map(Fq2::from_base_prime_field);
+    ComplexLanes::from_elements([key.x, key.y, x, y, x.double() + x, -y.double(), Fq2::ONE])
+}
+
+/// The lanes of both steps' last products are `X`, a part of `Y`, `Z`, `W` and the rest of `Y`.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn collect_coordinates(products: &ComplexLanes) -> ComplexLanes {
+    ComplexLanes::combine_terms(&[
+        (products, &[[X, Y, Z, W, 0, 0, 0, 0], [1; _]]),
+        (products, &[[4; _], [0, 1, 0, 0, 0, 0, 0, 0]]),
+    ])
+}
+
+impl Pair {
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn double_points(&mut self, triple_b: &ComplexLanes) -> Line {
-        let Self { x, y, z } = &*self;
-        let (s, t) = (y.square_lanes(), z.square_lanes().multiply_lanes(triple_b));
-        let (xx, xy, yz) = (x.square_lanes(), x.multiply_lanes(y), y.multiply_lanes(z));
-        let (sum_square, tt) =
-            (ComplexLanes::combine_terms([(1, &s), (3, &t)]).square_lanes(), t.square_lanes());
-        self.x = xy.multiply_lanes(&ComplexLanes::combine_terms([(2, &s), (-6, &t)]));
-        self.y = ComplexLanes::combine_terms([(1, &sum_square), (-12, &tt)]);
-        self.z = yz.multiply_lanes(&ComplexLanes::combine_terms([(8, &s)]));
-        [
-            ComplexLanes::combine_terms([(-2, &yz)]),
-            ComplexLanes::combine_terms([(3, &xx)]),
-            ComplexLanes::combine_terms([(1, &t), (-1, &s)]),
-        ]
+    fn new(point: G1Affine, key: G2Affine) -> Self {
+        let triple_b = G2Config::COEFF_B.double() + G2Config::COEFF_B;
+        Self {
+            multiple: ComplexLanes::from_elements([key.x, key.y, Fq2::ONE, triple_b]),
+            constants: [load_constants(point, key), load_constants(point, -key)],
+        }
     }
 
+    /// With `s = Y^2` and `t = ZW`, the double is `(XY (2s - 6t), s (s + 6t) - 3t^2, 8s YZ)`, and the line's coefficients
+    /// are `-2YZ y`, `3X^2 x` and `t - s`.
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn add_points(&mut self, [other_x, other_y]: &[ComplexLanes; 2]) -> Line {
-        let subtract =
-            |left: &ComplexLanes, right: &ComplexLanes| ComplexLanes::combine_terms([(1, left), (-1, right)]);
-        let Self { x, y, z } = &*self;
-        let (rise, run) = (subtract(&other_y.multiply_lanes(z), y), subtract(x, &other_x.multiply_lanes(z)));
-        let run_square = run.square_lanes();
-        let (run_cube, scaled_x) = (run.multiply_lanes(&run_square), x.multiply_lanes(&run_square));
-        let h = ComplexLanes::combine_terms([
-            (1, &run_cube),
-            (1, &z.multiply_lanes(&rise.square_lanes())),
-            (-2, &scaled_x),
+    fn double_multiple(&mut self) -> ComplexLanes {
+        let (multiple, constants) = ([&self.multiple; 2], &self.constants[0]);
+        // XY, s, YZ, YW, t, X^2.
+        let first = ComplexLanes::multiply_lanes(
+            multiple,
+            multiple,
+            &[[X, Y, Y, Y, Z, X, 0, 0], [Y, Y, Z, W, W, X, 0, 0]],
+        );
+        let factors = ComplexLanes::combine_terms(&[
+            (&first, &[[1; _], [2, 1, 8, 8, 0, 0, 0, -1]]),
+            (&first, &[[4; _], [-6, 6, 0, 0, -3, 0, 0, 1]]),
         ]);
-        let y = subtract(&rise.multiply_lanes(&subtract(&h, &scaled_x)), &run_cube.multiply_lanes(y));
-        *self = Self { x: run.multiply_lanes(&h), y, z: z.multiply_lanes(&run_cube) };
-        let constant = [(-1, &rise.multiply_lanes(other_x)), (-1, &run.multiply_lanes(other_y))];
-        [run, rise, ComplexLanes::combine_terms(constant)]
+        let second = ComplexLanes::multiply_lanes(
+            [&factors, constants],
+            [&first, constants],
+            &[[0, 1, 2, 3, 4, TANGENT_Y, TANGENT_X, 7], [0, 1, 2, 3, 4, 2, 5, ONE]],
+        );
+        self.multiple = collect_coordinates(&second);
+        second
+    }
+
+    /// Adds the key of `constants`. With the slope `rise / run` and `h = run^3 + Z rise^2 - 2X run^2`, the sum is
+    /// `(run h, rise (h - X run^2) - Y run^3, Z run^3)`.
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn add_key(&mut self, constants: &ComplexLanes) -> ComplexLanes {
+        const RUN: i64 = 8;
+        const RISE: i64 = 9;
+        let multiple = &self.multiple;
+        let scaled_key = ComplexLanes::multiply_lanes(
+            [multiple; 2],
+            [constants; 2],
+            &[[Z; _], [KEY_X, KEY_Y, 0, 0, 0, 0, 0, 0]],
+        );
+        let slope = ComplexLanes::combine_terms(&[
+            (&scaled_key, &[[0, 1, 0, 0, 0, 0, 0, 0], [-1, 1, 0, 0, 0, 0, 0, 0]]),
+            (multiple, &[[X, Y, 0, 0, 0, 0, 0, 0], [1, -1, 0, 0, 0, 0, 0, 0]]),
+        ]);
+        // run^2, rise^2, and the products of the line.
+        let squares = ComplexLanes::multiply_lanes(
+            [&slope; 2],
+            [&slope, constants],
+            &[[RUN, RISE, RISE, RUN, 0, RUN, RISE, 0], [0, 1, KEY_X, KEY_Y, 0, POINT_Y, POINT_X, 0]],
+        );
+        // run^3, Z rise^2, X run^2.
+        let cubes = ComplexLanes::multiply_lanes(
+            [multiple, &slope],
+            [&squares; 2],
+            &[[RUN, Z, X, 0, 0, 0, 0, 0], [0, 1, 0, 0, 0, 0, 0, 0]],
+        );
+        let factors = ComplexLanes::combine_terms(&[
+            (&cubes, &[[0; _], [1, 1, 1, 1, -1, 0, 0, 0]]),
+            (&cubes, &[[1; _], [1, 1, 0, 0, 0, 0, 0, 0]]),
+            (&cubes, &[[2; _], [-2, -3, 0, 0, 0, 0, 0, 0]]),
+        ]);
+        self.multiple = collect_coordinates(&ComplexLanes::multiply_lanes(
+            [multiple, &slope],
+            [&factors; 2],
+            &[[RUN, RISE, Z, W, Y, 0, 0, 0], [0, 1, 2, 3, 4, 0, 0, 0]],
+        ));
+        ComplexLanes::combine_terms(&[
+            (&squares, &[[0, 0, 0, 0, 0, 5, 6, 2], [0, 0, 0, 0, 0, 1, 1, -1]]),
+            (&squares, &[[3; _], [0, 0, 0, 0, 0, 0, 0, -1]]),
+        ])
     }
 }
 
@@ -64,38 +131,24 @@ fn apply_frobenius(point: G2Affine) -> G2Affine {
     G2Affine::new_unchecked(x, point.y.frobenius_map(1) * PairingConfig::TWIST_MUL_BY_Q_Y)
 }
 
-/// `pairs` has at most one element per lane.
 #[target_feature(enable = "avx512ifma,avx512dq")]
-fn run_miller_loop(pairs: &[(G1Affine, G2Affine)]) -> Fq12Lanes {
-    let load_keys = |transform: fn(G2Affine) -> G2Affine| {
-        let keys: Vec<_> = pairs.iter().map(|(_, key)| transform(*key)).collect();
-        [
-            ComplexLanes::from_elements(keys.iter().map(|key| key.x)),
-            ComplexLanes::from_elements(keys.iter().map(|key| key.y)),
-        ]
-    };
-    let repeat_element = |element: Fq2| ComplexLanes::from_elements(pairs.iter().map(|_| element));
-    let (point_xs, point_ys): (Vec<_>, Vec<_>) = pairs.iter().map(|(point, _)| (point.x, point.y)).unzip();
-    let (point_xs, point_ys) = (Lanes::from_elements(&point_xs), Lanes::from_elements(&point_ys));
-    let multiply_by_lines = |product: &mut Fq12Lanes, [first, second, third]: Line| {
-        let (first, second) = (first.multiply_by_real(&point_ys), second.multiply_by_real(&point_xs));
-        for lane in 0..pairs.len() {
-            *product = product.multiply_by_terms(&[(0, &first, lane), (1, &second, lane), (3, &third, lane)]);
-        }
-    };
-    let (keys, negated_keys) = (load_keys(|key| key), load_keys(|key| -key));
-    let triple_b = repeat_element(G2Config::COEFF_B.double() + G2Config::COEFF_B);
-    let mut points = Points { x: keys[0], y: keys[1], z: repeat_element(Fq2::ONE) };
+fn run_miller_loop(points: &[(G1Affine, G2Affine)]) -> Fq12Lanes {
+    let mut pairs: Vec<_> = points.iter().map(|&(point, key)| Pair::new(point, key)).collect();
     let mut product = Fq12Lanes::from_element(Fq12::ONE);
     for &digit in PairingConfig::ATE_LOOP_COUNT.iter().rev().skip(1) {
-        product = product.multiply_element(&product);
-        multiply_by_lines(&mut product, points.double_points(&triple_b));
-        if digit != 0 {
-            multiply_by_lines(&mut product, points.add_points(if digit > 0 { &keys } else { &negated_keys }));
+        product = product.square_element();
+        for pair in &mut pairs {
+            product = product.multiply_by_line(&pair.double_multiple());
+            if digit != 0 {
+                let constants = pair.constants[usize::from(digit < 0)];
+                product = product.multiply_by_line(&pair.add_key(&constants));
+            }
         }
     }
-    for transform in [apply_frobenius, |key| -apply_frobenius(apply_frobenius(key))] {
-        multiply_by_lines(&mut product, points.add_points(&load_keys(transform)));
+    for (pair, &(point, key)) in pairs.iter_mut().zip(points) {
+        for image in [apply_frobenius(key), -apply_frobenius(apply_frobenius(key))] {
+            product = product.multiply_by_line(&pair.add_key(&load_constants(point, image)));
+        }
     }
     product
 }
@@ -103,12 +156,20 @@ fn run_miller_loop(pairs: &[(G1Affine, G2Affine)]) -> Fq12Lanes {
 /// Raises to the negation of the curve's parameter.
 #[target_feature(enable = "avx512ifma,avx512dq")]
 fn raise_to_negated_parameter(base: &Fq12Lanes) -> Fq12Lanes {
-    let inverse = base.invert_cyclotomic();
-    let mut power = inverse;
-    for digit in find_naf(PairingConfig::X).into_iter().rev().skip(1) {
+    let (square, mut odd_powers) = (base.square_cyclotomic(), [*base; 1 << (WINDOW_BITS - 2)]);
+    for index in 1..odd_powers.len() {
+        odd_powers[index] = odd_powers[index - 1].multiply_element(&square);
+    }
+    let get_negated_power = |digit: i64| {
+        let power = &odd_powers[digit.unsigned_abs() as usize / 2];
+        if digit > 0 { power.invert_cyclotomic() } else { *power }
+    };
+    let mut digits = BigInt([PairingConfig::X[0]]).find_wnaf(WINDOW_BITS).expect("WINDOW_BITS is 2 to 63");
+    let mut power = get_negated_power(digits.pop().expect("the parameter is not 0"));
+    for digit in digits.into_iter().rev() {
         power = power.square_cyclotomic();
         if digit != 0 {
-            power = power.multiply_element(if digit > 0 { &inverse } else { base });
+            power = power.multiply_element(&get_negated_power(digit));
         }
     }
     power
@@ -137,7 +198,5 @@ fn apply_final_exponent(product: Fq12) -> Option<Fq12> {
 
 #[target_feature(enable = "avx512ifma,avx512dq")]
 pub fn compute_pairings(pairs: &[(G1Affine, G2Affine)]) -> Option<Fq12> {
-    apply_final_exponent(
-        pairs.chunks(LANE_COUNT).map(|pairs| run_miller_loop(pairs).extract_element()).product(),
-    )
+    apply_final_exponent(run_miller_loop(pairs).extract_element())
 }

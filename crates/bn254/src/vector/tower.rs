@@ -1,10 +1,12 @@
-//! The extension fields in lanes. Every value that a function here returns is reduced.
+//! The extension fields in lanes. Every value that a function here takes or returns is reduced.
 
 use ark_ff::Fp6;
 
-use super::lanes::{LANE_COUNT, Lanes, WideSum};
+use super::lanes::{LANE_COUNT, Lanes, WideSum, sum_products};
 use crate::curve::{Fq2, Fq12};
-use crate::field::Fq;
+
+/// By lane of the result: a lane of the first of two operands or, from 8 on, of the second.
+pub type Selection = [i64; LANE_COUNT];
 
 /// Eight elements of `Fq2`.
 #[derive(Clone, Copy)]
@@ -15,20 +17,23 @@ pub struct ComplexLanes {
 
 impl ComplexLanes {
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn from_elements(elements: impl Iterator<Item = Fq2>) -> Self {
-        let (real, imaginary): (Vec<Fq>, Vec<Fq>) = elements.map(|element| (element.c0, element.c1)).unzip();
-        Self { real: Lanes::from_elements(&real), imaginary: Lanes::from_elements(&imaginary) }
+    pub fn from_elements<const COUNT: usize>(elements: [Fq2; COUNT]) -> Self {
+        Self {
+            real: Lanes::from_elements(&elements.map(|element| element.c0)),
+            imaginary: Lanes::from_elements(&elements.map(|element| element.c1)),
+        }
     }
 
-    /// The sum of the multiples. The negative factors must sum to at least -15, and the positive to at most 26.
-    #[inline]
+    /// The sum of the terms, each of which is a permutation of its operand's lanes, with a factor per lane. In each lane
+    /// the negative factors must sum to at least -15, and the positive to at most 26.
+    #[inline(never)]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn combine_terms<const COUNT: usize>(terms: [(i64, &Self); COUNT]) -> Self {
+    pub fn combine_terms(terms: &[(&Self, &[Selection; 2])]) -> Self {
         let zero = Lanes::get_modulus().scale_all(0);
         let (mut real, mut imaginary) = (zero, zero);
-        for (factor, term) in terms {
-            real = real.add_lanes(term.real.scale_all(factor));
-            imaginary = imaginary.add_lanes(term.imaginary.scale_all(factor));
+        for &(operand, &[sources, factors]) in terms {
+            real = real.add_lanes(operand.real.permute_lanes(sources).scale_lanes(factors));
+            imaginary = imaginary.add_lanes(operand.imaginary.permute_lanes(sources).scale_lanes(factors));
         }
         Self { real: real.reduce_value(), imaginary: imaginary.reduce_value() }
     }
@@ -36,17 +41,21 @@ impl ComplexLanes {
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
     fn scale_lanes(&self, factors: [i64; LANE_COUNT]) -> Self {
-        Self {
-            real: self.real.scale_lanes(factors).reduce_value(),
-            imaginary: self.imaginary.scale_lanes(factors).reduce_value(),
-        }
+        Self::combine_terms(&[(self, &[[0, 1, 2, 3, 4, 5, 6, 7], factors])])
+    }
+
+    /// The product with `9 + i`.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn multiply_by_nonresidue(&self) -> Self {
+        let real = self.real.scale_all(9).subtract_lanes(self.imaginary).reduce_value();
+        Self { real, imaginary: self.imaginary.scale_all(9).add_lanes(self.real).reduce_value() }
     }
 
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn select_lanes(&self, other: &Self, sources: [i64; LANE_COUNT]) -> Self {
-        let real = self.real.select_lanes(other.real, sources);
-        Self { real, imaginary: self.imaginary.select_lanes(other.imaginary, sources) }
+    fn sum_parts(&self) -> Lanes {
+        self.real.add_lanes(self.imaginary).normalize_limbs()
     }
 
     #[inline]
@@ -55,69 +64,65 @@ impl ComplexLanes {
         Lanes::get_modulus().scale_all(2).subtract_lanes(self.imaginary).normalize_limbs()
     }
 
-    /// The product with `9 + i`.
-    #[inline]
+    /// Each of `sources` selects one factor, from `left` and from `right`.
+    #[inline(never)]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn multiply_by_nonresidue(&self) -> Self {
-        let real = self.real.scale_all(9).subtract_lanes(self.imaginary).reduce_value();
-        Self { real, imaginary: self.imaginary.scale_all(9).add_lanes(self.real).reduce_value() }
-    }
-
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn multiply_by_real(&self, factor: &Lanes) -> Self {
-        Self { real: self.real.multiply_lanes(factor), imaginary: self.imaginary.multiply_lanes(factor) }
-    }
-
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn multiply_lanes(&self, other: &Self) -> Self {
-        let mut sum = ComplexSum::new();
-        sum.add_product(self, other);
-        sum.reduce_sum()
-    }
-
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn square_lanes(&self) -> Self {
-        let Self { real, imaginary } = self;
-        let sum = real.add_lanes(*imaginary).normalize_limbs();
-        let difference = real.add_lanes(self.negate_imaginary()).normalize_limbs();
+    pub fn multiply_lanes(left: [&Self; 2], right: [&Self; 2], sources: &[Selection; 2]) -> Self {
+        let select_factor = |[first, second]: [&Self; 2], sources| Self {
+            real: first.real.select_lanes(second.real, sources),
+            imaginary: first.imaginary.select_lanes(second.imaginary, sources),
+        };
+        let (left, right) = (select_factor(left, sources[0]), select_factor(right, sources[1]));
         Self {
-            real: sum.multiply_lanes(&difference),
-            imaginary: real.scale_all(2).normalize_limbs().multiply_lanes(imaginary),
+            real: sum_products(&[[&left.real, &right.real], [&left.imaginary, &right.negate_imaginary()]]),
+            imaginary: sum_products(&[[&left.real, &right.imaginary], [&left.imaginary, &right.real]]),
+        }
+    }
+
+    /// The sum of at most 6 products. Each of `terms` selects one factor from `left` and one from `right`.
+    ///
+    /// `(a + bi)(c + di)` takes three real products: with `n = 2p - d`, it is `ac + bn` and `(a + b)(c + d) - ac + bn`,
+    /// which is not negative and is below `12p^2`.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn sum_products(left: [&Self; 2], right: [&Self; 2], terms: &[[Selection; 2]]) -> Self {
+        let sum_real_products = |left: [&Lanes; 2], right: [&Lanes; 2]| {
+            let mut sum = WideSum::new();
+            for &[left_sources, right_sources] in terms {
+                sum.add_product(
+                    &left[0].select_lanes(*left[1], left_sources),
+                    &right[0].select_lanes(*right[1], right_sources),
+                );
+            }
+            sum
+        };
+        let ([a, b], [c, d]) = (left, right);
+        let mut real = sum_real_products([&a.real, &b.real], [&c.real, &d.real]);
+        let negated =
+            sum_real_products([&a.imaginary, &b.imaginary], [&c.negate_imaginary(), &d.negate_imaginary()]);
+        let mut imaginary =
+            sum_real_products([&a.sum_parts(), &b.sum_parts()], [&c.sum_parts(), &d.sum_parts()]);
+        imaginary.add_sum(&real, -1);
+        imaginary.add_sum(&negated, 1);
+        real.add_sum(&negated, 1);
+        Self {
+            real: real.divide_by_radix().normalize_limbs(),
+            imaginary: imaginary.divide_by_radix().normalize_limbs(),
         }
     }
 }
 
-/// A sum of at most 10 products.
-struct ComplexSum {
-    real: WideSum,
-    imaginary: WideSum,
-}
-
-impl ComplexSum {
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn new() -> Self {
-        Self { real: WideSum::new(), imaginary: WideSum::new() }
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn add_product(&mut self, left: &ComplexLanes, right: &ComplexLanes) {
-        self.real.add_product(&left.real, &right.real);
-        self.real.add_product(&left.imaginary, &right.negate_imaginary());
-        self.imaginary.add_product(&left.real, &right.imaginary);
-        self.imaginary.add_product(&left.imaginary, &right.real);
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn reduce_sum(self) -> ComplexLanes {
-        let real = self.real.divide_by_radix().normalize_limbs();
-        ComplexLanes { real, imaginary: self.imaginary.divide_by_radix().normalize_limbs() }
-    }
-}
-
 const DEGREE: usize = 6;
+
+/// Selects an element times `w^power`, from itself and its product with the nonresidue, and one lane of a factor.
+const fn select_term(power: usize, factor_lane: i64) -> [Selection; 2] {
+    let (mut sources, mut lane) = ([0; LANE_COUNT], 0);
+    while lane < DEGREE {
+        sources[lane] = if lane < power { LANE_COUNT + DEGREE + lane - power } else { lane - power } as i64;
+        lane += 1;
+    }
+    [sources, [factor_lane; _]]
+}
 
 /// One element of `Fq12`, as a polynomial in `w` with `w^6 = 9 + i`. Lane `k` has the coefficient of `w^k`.
 #[derive(Clone, Copy)]
@@ -126,7 +131,7 @@ pub struct Fq12Lanes(ComplexLanes);
 impl Fq12Lanes {
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn from_element(Fq12 { c0: even, c1: odd }: Fq12) -> Self {
-        Self(ComplexLanes::from_elements([even.c0, odd.c0, even.c1, odd.c1, even.c2, odd.c2].into_iter()))
+        Self(ComplexLanes::from_elements([even.c0, odd.c0, even.c1, odd.c1, even.c2, odd.c2]))
     }
 
     pub fn extract_element(&self) -> Fq12 {
@@ -135,42 +140,60 @@ impl Fq12Lanes {
         Fq12::new(Fp6::new(extract(0), extract(2), extract(4)), Fp6::new(extract(1), extract(3), extract(5)))
     }
 
-    /// The product with a polynomial. Each term is a power of `w`, and the lanes and the lane of its coefficient.
-    #[inline(never)]
+    /// The left factor of each term is from `self` and its product with the nonresidue.
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn multiply_by_terms(&self, terms: &[(usize, &ComplexLanes, usize)]) -> Self {
-        const SHIFTS: [i64; 2 * DEGREE + 2] = [8, 9, 10, 11, 12, 13, 0, 1, 2, 3, 4, 5, 6, 7];
-        let (wrapped, mut sum) = (self.0.multiply_by_nonresidue(), ComplexSum::new());
-        for &(power, coefficients, lane) in terms {
-            let shifted =
-                self.0.select_lanes(&wrapped, std::array::from_fn(|index| SHIFTS[DEGREE - power + index]));
-            sum.add_product(&shifted, &coefficients.select_lanes(coefficients, [lane as i64; _]));
-        }
-        Self(sum.reduce_sum())
+    fn multiply_by_terms(&self, right: [&ComplexLanes; 2], terms: &[[Selection; 2]]) -> Self {
+        Self(ComplexLanes::sum_products([&self.0, &self.0.multiply_by_nonresidue()], right, terms))
+    }
+
+    /// Lanes 5 to 7 of `line` have the coefficients of `1`, `w` and `w^3`.
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn multiply_by_line(&self, line: &ComplexLanes) -> Self {
+        self.multiply_by_terms(
+            [line; 2],
+            &const { [select_term(0, 5), select_term(1, 6), select_term(3, 7)] },
+        )
     }
 
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn multiply_element(&self, other: &Self) -> Self {
-        self.multiply_by_terms(&std::array::from_fn::<_, DEGREE, _>(|power| (power, &other.0, power)))
+        const TERMS: [[Selection; 2]; DEGREE] = [
+            select_term(0, 0),
+            select_term(1, 1),
+            select_term(2, 2),
+            select_term(3, 3),
+            select_term(4, 4),
+            select_term(5, 5),
+        ];
+        self.multiply_by_terms([&other.0; 2], &TERMS)
+    }
+
+    /// Takes each product of two coefficients once, with one of them doubled. Lane 14 is 0.
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn square_element(&self) -> Self {
+        const TERMS: [[Selection; 2]; 4] = [
+            [[0, 0, 1, 0, 2, 0, 0, 0], [0, 9, 1, 11, 2, 13, 0, 0]],
+            [[11, 10, 12, 1, 13, 1, 0, 0], [3, 13, 4, 10, 5, 12, 0, 0]],
+            [[9, 11, 0, 12, 0, 2, 0, 0], [13, 12, 10, 13, 12, 11, 0, 0]],
+            [[10, 0, 11, 0, 1, 0, 0, 0], [12, 14, 13, 14, 11, 14, 0, 0]],
+        ];
+        self.multiply_by_terms([&self.0, &self.0.scale_lanes([2, 2, 2, 2, 2, 2, 0, 0])], &TERMS)
     }
 
     /// The square of an element of the cyclotomic subgroup, after Granger and Scott (2010).
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn square_cyclotomic(&self) -> Self {
-        let (plain, wrapped, mut sum) = (&self.0, self.0.multiply_by_nonresidue(), ComplexSum::new());
-        for [left, right] in [
+        const TERMS: [[Selection; 2]; 2] = [
             [[0, 10, 1, 0, 2, 1, 6, 7], [0, 5, 1, 3, 2, 4, 6, 7]],
             [[11, 13, 12, 3, 13, 4, 6, 7], [3, 2, 4, 0, 5, 1, 6, 7]],
-        ] {
-            sum.add_product(&plain.select_lanes(&wrapped, left), &plain.select_lanes(plain, right));
-        }
-        let squares = sum.reduce_sum();
+        ];
+        let squares = self.multiply_by_terms([&self.0; 2], &TERMS).0;
         let combine = |square: Lanes, own: Lanes| {
             square.scale_all(3).add_lanes(own.scale_lanes([-2, 2, -2, 2, -2, 2, 0, 0])).reduce_value()
         };
         Self(ComplexLanes {
-            real: combine(squares.real, plain.real),
-            imaginary: combine(squares.imaginary, plain.imaginary),
+            real: combine(squares.real, self.0.real),
+            imaginary: combine(squares.imaginary, self.0.imaginary),
         })
     }
 
