@@ -511,3 +511,23 @@ fn late_requests_on_a_key_with_thousands_of_pending_draws_take_linear_time() {
     let duration = measure_entries(&mut trace);
     assert!(duration.as_secs() < 5, "duration is {duration:?}");
 }
+
+#[test]
+fn key_with_few_draws_and_endless_bets_takes_bounded_memory_and_keeps_every_finding() {
+    let mut trace = Trace::new();
+    let mut request = trace.create_write(None, &create_bets(&[1; 2_000]));
+    request.write.iter_mut().flat_map(|write| &mut write.records).for_each(|record| record.text = None);
+    let mut checker = wildgate_findings::Checker::new(trace.settings.clone(), 1);
+    for round in 2..102 {
+        trace.save_record(create_draw(&round.to_string(), round));
+        trace.advance_time(100);
+        let sent = trace.send_request(request.clone());
+        trace.complete_write(sent);
+        trace.advance_time(2_900);
+        trace.commit_round(round);
+        trace.entries.drain(..).for_each(|entry| checker.push_entry(entry));
+        checker.advance_watermark(trace.now_us);
+    }
+    assert!(checker.count_retained_items() < 100_000, "the count is {}", checker.count_retained_items());
+    assert_eq!(checker.list_findings(None, true).0.suspected_counts, [(BetAfterDraw, 100)].into());
+}

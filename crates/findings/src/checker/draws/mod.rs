@@ -56,6 +56,8 @@ pub(super) struct DrawTable {
     old_bets: Vec<Bet>,
     /// The writes of the bets in `draws` and `unlocated`.
     bet_write_ids: HashSet<u64>,
+    /// At least the number of those bets.
+    bet_count: usize,
     overlaps: Vec<Overlap>,
     /// The positions of the draws.
     pending_by_round: HashMap<u64, Vec<u64>>,
@@ -131,6 +133,7 @@ impl DrawTable {
         });
         let bets = self.draws.list_draws().flat_map(|draw| &draw.get_details().bets);
         let bets = bets.chain(self.unlocated.values().flat_map(|unlocated| &unlocated.bets));
+        self.bet_count = bets.clone().count();
         self.bet_write_ids = bets.map(|bet| bet.record.write.id).collect();
     }
 
@@ -141,6 +144,7 @@ impl DrawTable {
     pub fn count_items(&self) -> usize {
         self.draws.count_draws()
             + self.scopes.count_scopes()
+            + self.bet_count
             + self.unlocated.len()
             + self.ready_rounds.len()
             + self.commit_times.len()

@@ -14,6 +14,8 @@ use crate::{Finding, FindingName};
 
 /// A scope with up to this many draws may be one hand with a redraw, which can be proven.
 const MAX_HAND_DRAW_COUNT: u32 = 2;
+/// Beyond this many stored bets, a finding that can only be suspected lists no further one.
+const MIN_BET_COUNT: usize = 1 << 15;
 
 /// The bet or draw with which a scope's hands first overlapped under load.
 pub struct Overlap {
@@ -53,6 +55,13 @@ impl DrawTable {
             }
         }
         history.has_overlap
+    }
+
+    /// Whether a further bet on a draw of `scope` could only lengthen that draw's suspected finding, while memory is scarce.
+    pub(super) fn is_further_bet_needless(&self, scope: u64, context: &Context) -> bool {
+        self.bet_count > MIN_BET_COUNT
+            && context.settings.scope.is_empty()
+            && self.scopes.get_history(scope).is_some_and(|history| history.draw_count > MAX_HAND_DRAW_COUNT)
     }
 
     /// One draw without bets is cheap to compare, and its redraw can be proven.

@@ -40,7 +40,7 @@ impl DrawStore {
         self.draw_count += 1;
     }
 
-    pub fn list_draws(&self) -> impl Iterator<Item = &SavedDraw> {
+    pub fn list_draws(&self) -> impl Iterator<Item = &SavedDraw> + Clone {
         self.buckets.values().flatten()
     }
 

@@ -92,7 +92,7 @@ impl DrawTable {
                 continue;
             }
             if let Some(scope) = scope.filter(|_| is_bet) {
-                self.add_bet(scope, record, &mut logger, attempts);
+                self.add_bet(scope, record, &mut logger, attempts, context);
             }
             if is_draw {
                 self.add_draw(scope, record, &mut logger, attempts);
@@ -121,7 +121,9 @@ impl DrawTable {
         (index, position, summary): WriteRecord,
         logger: &mut RecordLogger,
         attempts: &AttemptTable,
+        context: &Context,
     ) {
+        let keeps_one_bet = self.is_further_bet_needless(scope, context);
         let (history, unlocated) = (self.scopes.get_history(scope), self.unlocated.get_mut(&scope));
         if history.is_none() && unlocated.is_none() {
             return;
@@ -133,7 +135,9 @@ impl DrawTable {
             timing.select_draw(positions.filter_map(|position| self.draws.get_draw(position)));
         let expired_ready_us = history.map_or(0, |history| history.expired_ready_us);
         let bets = match draw_position.and_then(|position| self.draws.get_draw_mut(position)) {
-            Some(draw) => Some(&mut draw.edit_details().bets),
+            Some(draw) => {
+                Some(&mut draw.edit_details().bets).filter(|bets| bets.is_empty() || !keeps_one_bet)
+            }
             None if time_us.saturating_add(ARRIVAL_TOLERANCE_US) < expired_ready_us => {
                 Some(&mut self.old_bets)
             }
@@ -141,6 +145,7 @@ impl DrawTable {
         };
         if let Some(bets) = bets {
             self.bet_write_ids.insert(logger.saved.exchange.write_id);
+            self.bet_count += 1;
             bets.push(Bet { record: logger.log_record(index, position), timing });
         }
     }
