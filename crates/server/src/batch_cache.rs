@@ -134,7 +134,7 @@ impl BatchCache {
             use_time: Instant::now(),
         });
         let slot = entry.slot.clone();
-        while state.entries.len() > MAX_CACHED_BATCH_COUNT && state.evict_oldest().is_some() {}
+        while state.entries.len() > MAX_CACHED_BATCH_COUNT && state.evict_oldest(self.max_bytes).is_some() {}
         slot
     }
 
@@ -157,7 +157,7 @@ impl BatchCache {
             let mut state = self.state.lock();
             let mut cached_bytes: usize = state.entries.values().map(CacheEntry::count_bytes).sum();
             while cached_bytes > self.max_bytes
-                && let Some(evicted) = state.evict_oldest()
+                && let Some(evicted) = state.evict_oldest(self.max_bytes)
             {
                 cached_bytes = cached_bytes.saturating_sub(evicted.count_bytes());
             }
@@ -167,9 +167,15 @@ impl BatchCache {
 }
 
 impl CacheState {
-    /// Removes the least recently used entry that no reader holds.
-    fn evict_oldest(&mut self) -> Option<CacheEntry> {
-        let unheld = self.entries.iter().filter(|(_, entry)| !entry.is_held());
+    /// Removes the least recently used entry that no reader holds. The highest batches within half of the limits stay, so that
+    /// a scan of old batches does not displace those that the readers of the tail share.
+    fn evict_oldest(&mut self, max_bytes: usize) -> Option<CacheEntry> {
+        let (mut byte_count, mut batch_count) = (0, 0);
+        let entries = self.entries.iter().rev().skip_while(|(_, entry)| {
+            (byte_count, batch_count) = (byte_count + entry.count_bytes(), batch_count + 1);
+            byte_count < max_bytes / 2 && batch_count <= MAX_CACHED_BATCH_COUNT / 2
+        });
+        let unheld = entries.filter(|(_, entry)| !entry.is_held());
         let position = *unheld.min_by_key(|(_, entry)| entry.use_time)?.0;
         self.entries.remove(&position)
     }
@@ -185,5 +191,22 @@ async fn expire_entries(state: Arc<Mutex<CacheState>>) {
             state.has_expiry_task = false;
             return;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_log::TestLog;
+
+    #[tokio::test]
+    async fn scan_of_old_batches_does_not_evict_the_newest() {
+        let (log, mut reader) = TestLog::create_reader();
+        reader.cache = Arc::new(BatchCache::new(log.clone(), 10_000));
+        (0..50).for_each(|index| log.append_batch([format!(r#"{{"kind":"a","data":"{index:01000}"}}"#)]));
+        for position in [48, 49].into_iter().chain(0..40).chain([48, 49, 0]) {
+            assert!(reader.load_batch_at(Position(position)).await.is_ok());
+        }
+        assert_eq!(log.load_count.load(Ordering::Relaxed), 2 + 40 + 1);
     }
 }
