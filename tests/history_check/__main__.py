@@ -25,6 +25,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--hostile", type=int, default=23, help="of a new network; at most f - 2 (default: 23)")
     parser.add_argument("--beacon-mode", choices=["periodic", "on_demand"], default="periodic", help="of a new network")
     parser.add_argument("--retry-window", type=int, metavar="SECONDS", help="a new network removes older history")
+    parser.add_argument("--relays", action="store_true", help="a new network has relays, which hostile ones attack")
     parser.add_argument("--cores", metavar="LIST", help="pin a new network to these cores, such as 0-3")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rate", type=int, default=20_000, help="records per second (default: 20000)")
@@ -43,6 +44,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             arguments.passive_seconds,
             arguments.beacon_mode,
             arguments.retry_window,
+            arguments.relays,
         )
         network = Network(arguments.binary, arguments.attach or output_directory / "network", arguments.cores)
         if arguments.attach:

@@ -63,6 +63,7 @@ class FaultInjector:
         self.network, self.history, self.writers, self.duration_s = network, history, writers, duration_s
         self.random = random.Random(seed)
         self.has_timed_out = False
+        self.fixed_behaviors = ["forge_checkpoints"]
         self.hostile_indexes = network.list_validators(is_hostile=True)
         self.honest_indexes = network.list_validators(is_hostile=False)
         self.fault_limit = (len(self.hostile_indexes) + len(self.honest_indexes) - 1) // 3
@@ -124,7 +125,7 @@ class FaultInjector:
         self.wait_for_step("a new receipt at every gateway", lambda: all(saved_times[g] > start for g in gateways))
 
     def create_hostile_faults(self) -> list[Any]:
-        behaviors = [*self.random.sample(BEHAVIORS, 2), "forge_checkpoints"]
+        behaviors = [*self.random.sample(BEHAVIORS, 2), *self.fixed_behaviors]
         fault = {"type": "hostile", "validators": self.hostile_indexes, "behaviors": behaviors}
         censorship = {"censored_key": CENSORED_KEY} if "censor" in behaviors else {}
         return [fault | censorship] if self.hostile_indexes else []

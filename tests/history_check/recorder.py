@@ -33,6 +33,8 @@ class Workload:
     """Applies only to a new network."""
     retry_window_s: int | None = None
     """If set, a new network removes all history that is older than this window."""
+    has_relays: bool = False
+    """If set, a new network has relays, and the hostile validators also have `faulty_relay`."""
 
 
 def record_new_network(
@@ -50,6 +52,7 @@ def record_new_network(
         f'gateways = 2\nepoch_length = {epoch_length}\nbeacon_period = "1s"\nbeacon_mode = "{workload.beacon_mode}"\n'
         # A segment then has about 50 heights, so the faults meet seals, and wiped nodes join from checkpoints.
         f'[tuning]\nsegment_size = "{64 * validator_count}KiB"\n'
+        f"{'relays = true' if workload.has_relays else ''}\n"
     )
     network.launch("--scenario", str(scenario_path))
     try:
@@ -109,6 +112,7 @@ def run_clients(
         try:
             if workload.passive_duration_s is None:
                 injector = FaultInjector(network, history, writers, workload.seed, workload.fault_duration_s)
+                injector.fixed_behaviors += ["faulty_relay"] * workload.has_relays
                 injector.run_schedule(can_kill_network=is_owner)
             else:
                 time.sleep(workload.passive_duration_s)

@@ -60,6 +60,13 @@ def test_history_under_faults_keeps_every_promise(output_directories: dict[str, 
     assert counts["draw_count"] > 0
 
 
+def test_history_with_faulty_relays_keeps_every_promise(tmp_path: Path) -> None:
+    workload = Workload(seed=2, rate=500, fault_duration_s=1, has_relays=True)
+    network = Network(BINARY, tmp_path / "network")
+    record_new_network(network, workload, validator_count=16, hostile_count=3, output_directory=tmp_path)
+    assert len(check_directory(tmp_path)["faults"]) == 21
+
+
 @pytest.mark.parametrize("beacon_mode", BEACON_MODES)
 def test_each_route_has_a_read_within_the_first_timeout(output_directories: dict[str, Path], beacon_mode: str) -> None:
     """The readers' timeouts grow, so they also reach the end of the log if a route is always slow."""

@@ -25,7 +25,7 @@ const TIMED_MEMBER_DIVISOR: usize = 3;
 const ROUND_TRIP_COUNT: u32 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Attempt {
+enum Attempt {
     /// Through another relay.
     Rerouted,
     /// Each member is its own relay.
@@ -54,7 +54,7 @@ pub(crate) struct Broadcast {
     /// Of the latest attempt.
     send_time: Duration,
     max_bundle_bytes: usize,
-    pub next_attempt: Option<Attempt>,
+    next_attempt: Option<Attempt>,
 }
 
 fn count_common_bytes(first: &[u8], second: &[u8]) -> usize {
@@ -119,21 +119,29 @@ impl Broadcast {
         self.send_bundles(now, assignments, output);
     }
 
-    /// Moves the members without a reply to other relays, and makes `attempt`.
+    /// Makes the next attempt. The second follows even unless the origin `needs_all` members: one without a block would have
+    /// to fetch it, and to repair its shards.
     pub fn retry_members(
         &mut self,
         now: Duration,
-        attempt: Attempt,
+        needs_all: bool,
         routes: &mut Routes,
         generator: &mut impl Rng,
         output: &mut Vec<Envelope>,
     ) {
+        let Some(attempt) =
+            self.next_attempt.take().filter(|&attempt| needs_all || attempt == Attempt::Rerouted)
+        else {
+            return;
+        };
+        let members: Vec<_> =
+            self.pending.keys().copied().filter(|&member| routes.record_miss(member) || needs_all).collect();
         // A member that another broadcast has moved meanwhile has not tried its new relay yet.
         let unmoved =
-            self.pending.iter().filter(|&(&index, member)| member.latest_relay == routes.get_relay(index));
-        routes.move_members(&unmoved.map(|(&index, _)| index).collect(), generator);
+            members.iter().filter(|&member| self.pending[member].latest_relay == routes.get_relay(*member));
+        routes.move_members(&unmoved.copied().collect(), generator);
         let get_relay = |member| if attempt == Attempt::Direct { member } else { routes.get_relay(member) };
-        let assignments = self.pending.keys().map(|&member| (member, get_relay(member))).collect();
+        let assignments = members.into_iter().map(|member| (member, get_relay(member))).collect();
         self.next_attempt = (attempt == Attempt::Rerouted).then_some(Attempt::Direct);
         self.send_bundles(now, assignments, output);
     }

@@ -1,6 +1,6 @@
 //! A leader's or a producer's part: turns broadcasts into bundles, and sends them again to members that do not reply.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use wildgate_types::{
     Committee, EncryptedReply, Epoch, Message, MessageId, Peer, SignerSet, ValidatorIndex, encode_value,
 };
 
-use crate::broadcast::{Attempt, Broadcast, Encoding, find_common_prefix};
+use crate::broadcast::{Broadcast, Encoding, find_common_prefix};
 use crate::cipher::Cipher;
 use crate::limits::{OPEN_BROADCAST_COUNT, push_bounded};
 use crate::routes::Routes;
@@ -81,7 +81,7 @@ impl Origin {
         output.append(&mut envelopes);
     }
 
-    /// Takes all of `envelopes`, unless they must be direct.
+    /// Takes those of `envelopes` that need not be direct.
     fn start_broadcast(
         &mut self,
         now: Duration,
@@ -91,21 +91,20 @@ impl Origin {
         output: &mut Vec<Envelope>,
     ) {
         let state = envelopes.first().and_then(|envelope| ViewState::from_broadcast(&envelope.message));
-        if state.is_some_and(ViewState::requires_direct_messages) {
+        if state.as_ref().is_some_and(ViewState::requires_direct_messages) {
             return;
         }
-        let Some(encodings) = self.encode_messages(envelopes) else { return };
+        let Some(encodings) = self.take_first_messages(envelopes) else { return };
         // A producer's relays would otherwise be hostile ever more often, since only those can always avoid a replacement.
-        if let (Peer::Producer(_), Some(state)) = (self.identity, state)
+        if let (Peer::Producer(_), Some(state)) = (self.identity, &state)
             && state.view.epoch > self.epoch
         {
             (self.routes, self.epoch) = (None, state.view.epoch);
         }
-        let routes = self.load_routes(state.map(|state| &state.certificate.aggregate.signers));
+        let routes = self.load_routes(state.as_ref().map(|state| &state.certificate.aggregate.signers));
         let mut broadcast = Broadcast::new(now, topic, cipher.allocate_id(), find_common_prefix(&encodings));
         broadcast.add_members(now, &encodings, routes, cipher, output);
         push_bounded(&mut self.broadcasts, OPEN_BROADCAST_COUNT, broadcast);
-        envelopes.clear();
     }
 
     /// Takes those of `envelopes` that answer a deferred certificate. They form a second broadcast, after that at `index`.
@@ -140,25 +139,29 @@ impl Origin {
         push_bounded(&mut self.broadcasts, OPEN_BROADCAST_COUNT, second);
     }
 
-    /// `None` unless `envelopes` have exactly one small message for each of most validators, and none for other nodes.
-    fn encode_messages(&self, envelopes: &[Envelope]) -> Option<Vec<Encoding>> {
+    /// Takes each other validator's first message from `envelopes`, if most validators have one and all of those are small.
+    fn take_first_messages(&self, envelopes: &mut Vec<Envelope>) -> Option<Vec<Encoding>> {
         let validator_count = self.committee.get_validator_count();
-        if envelopes.iter().map(|envelope| envelope.recipients.len()).sum::<usize>() <= validator_count / 2 {
+        let (mut members, mut encodings, mut are_taken) = (BTreeSet::new(), Vec::new(), Vec::new());
+        for Envelope { recipients, message } in envelopes.iter() {
+            let claim_member = |&peer: &Peer| match peer {
+                Peer::Validator(index) if peer != self.identity && members.insert(index) => Some(index),
+                _ => None,
+            };
+            let indexes: Option<Vec<_>> = recipients.iter().map(claim_member).collect();
+            are_taken.push(indexes.is_some());
+            if let Some(indexes) = indexes {
+                let bytes =
+                    Some(encode_value(message)).filter(|bytes| bytes.len() <= MAX_RELAYED_MESSAGE_BYTES)?;
+                encodings.push((bytes, indexes));
+            }
+        }
+        if encodings.iter().map(|(_, indexes)| indexes.len()).sum::<usize>() <= validator_count / 2 {
             return None;
         }
-        let mut has_message = vec![false; validator_count];
-        let mut claim_member = |peer: &Peer| match *peer {
-            Peer::Validator(index) if *peer != self.identity => {
-                (!std::mem::replace(has_message.get_mut(index.to_usize())?, true)).then_some(index)
-            }
-            _ => None,
-        };
-        let encode_envelope = |Envelope { recipients, message }: &Envelope| {
-            let bytes =
-                Some(encode_value(message)).filter(|bytes| bytes.len() <= MAX_RELAYED_MESSAGE_BYTES)?;
-            Some((bytes, recipients.iter().map(&mut claim_member).collect::<Option<_>>()?))
-        };
-        envelopes.iter().map(encode_envelope).collect()
+        let mut are_taken = are_taken.into_iter();
+        envelopes.retain(|_| are_taken.next() == Some(false));
+        Some(encodings)
     }
 
     /// Returns the valid replies that are new, with their senders.
@@ -174,7 +177,9 @@ impl Origin {
             return Vec::new();
         };
         let accept_reply = |reply: &(ValidatorIndex, _)| {
-            Some((reply.0.into(), broadcast.accept_reply(now, relay, reply, cipher)?))
+            let message = broadcast.accept_reply(now, relay, reply, cipher)?;
+            self.routes.iter_mut().for_each(|routes| routes.record_reply(reply.0));
+            Some((reply.0.into(), message))
         };
         replies.iter().filter_map(accept_reply).collect()
     }
@@ -186,8 +191,6 @@ impl Origin {
             .min()
     }
 
-    /// The second attempt follows even after a quorum has replied: a member without a block would have to fetch it, and
-    /// to repair its shards. The third is only for a broadcast that `lacks_quorum`.
     pub fn retry_broadcasts(
         &mut self,
         now: Duration,
@@ -199,14 +202,8 @@ impl Origin {
             if broadcast.get_retry_time(self.block_interval, self.round_trip).is_none_or(|time| time > now) {
                 continue;
             }
-            let is_needed = |attempt: &Attempt| {
-                *attempt == Attempt::Rerouted
-                    || broadcast.topic == Topic::BacklogNotice
-                    || lacks_quorum(broadcast.topic)
-            };
-            if let Some(attempt) = broadcast.next_attempt.take().filter(is_needed) {
-                broadcast.retry_members(now, attempt, routes, &mut self.generator, output);
-            }
+            let needs_all = broadcast.topic == Topic::BacklogNotice || lacks_quorum(broadcast.topic);
+            broadcast.retry_members(now, needs_all, routes, &mut self.generator, output);
         }
     }
 }

@@ -14,6 +14,10 @@ use wildgate_types::{Committee, Peer, SignerSet, ValidatorIndex};
 /// A group may grow to this multiple of its first size.
 const MAX_GROWTH_FACTOR: usize = 2;
 const _: () = assert!((MAX_VALIDATOR_COUNT.isqrt() + 2) * MAX_GROWTH_FACTOR <= MAX_RELAY_GROUP_SIZE);
+/// After this many consecutive misses, a member is probably faulty itself. Each move may cost its new relay a handshake,
+/// so only one in `RETRY_MISS_PERIOD` further misses causes one.
+const MAX_RETRIED_MISS_COUNT: u32 = 4;
+const RETRY_MISS_PERIOD: u32 = 16;
 
 pub(crate) struct Routes {
     /// By group.
@@ -22,6 +26,8 @@ pub(crate) struct Routes {
     groups: BTreeMap<ValidatorIndex, usize>,
     /// The validators that replace relays.
     candidates: Vec<ValidatorIndex>,
+    /// By member: the attempts since its latest reply.
+    miss_counts: BTreeMap<ValidatorIndex, u32>,
 }
 
 fn count_groups(committee: &Committee) -> usize {
@@ -55,7 +61,7 @@ impl Routes {
         if members.iter().any(is_signer) {
             members.retain(is_signer);
         }
-        Self { relays, groups, candidates: members }
+        Self { relays, groups, candidates: members, miss_counts: BTreeMap::new() }
     }
 
     pub fn list_relays(&self) -> &[ValidatorIndex] {
@@ -64,6 +70,17 @@ impl Routes {
 
     pub fn get_relay(&self, member: ValidatorIndex) -> ValidatorIndex {
         self.groups.get(&member).map_or(member, |&group| self.relays[group])
+    }
+
+    pub fn record_reply(&mut self, member: ValidatorIndex) {
+        self.miss_counts.remove(&member);
+    }
+
+    /// Returns whether `member` is worth another attempt that no quorum depends on.
+    pub fn record_miss(&mut self, member: ValidatorIndex) -> bool {
+        let count = self.miss_counts.entry(member).or_default();
+        *count += 1;
+        *count <= MAX_RETRIED_MISS_COUNT || count.is_multiple_of(RETRY_MISS_PERIOD)
     }
 
     /// Moves `members` to random groups, the empty ones first, and replaces the relay of each group that is empty without

@@ -56,14 +56,13 @@ impl Topic {
 }
 
 /// The view of a broadcast, and its origin's highest certificate.
-#[derive(Clone, Copy)]
-pub(crate) struct ViewState<'a> {
+pub(crate) struct ViewState {
     pub view: View,
-    pub certificate: &'a QuorumCertificate,
+    pub certificate: QuorumCertificate,
 }
 
-impl<'a> ViewState<'a> {
-    pub fn from_broadcast(message: &'a Message) -> Option<Self> {
+impl ViewState {
+    pub fn from_broadcast(message: &Message) -> Option<Self> {
         let (view, certificate) = match message {
             Message::Proposal(proposal) => (proposal.block.rank.view, &proposal.block.parent_certificate),
             Message::Probe(Probe { view, sync_info, .. }) => (*view, &sync_info.highest_certificate),
@@ -75,11 +74,11 @@ impl<'a> ViewState<'a> {
             }
             _ => return None,
         };
-        Some(Self { view, certificate })
+        Some(Self { view, certificate: certificate.clone() })
     }
 
     /// A retry ends with its view, so relays could otherwise lose a message in every one of many short views.
-    pub fn requires_direct_messages(self) -> bool {
+    pub fn requires_direct_messages(&self) -> bool {
         self.view.attempt >= FIRST_DIRECT_ATTEMPT && self.certificate.vote.rank.view < self.view
     }
 }

@@ -107,6 +107,33 @@ fn silent_members_get_no_direct_attempt_once_a_quorum_has_replied() {
 }
 
 #[test]
+fn members_that_keep_missing_are_seldom_retried_until_they_reply_or_are_needed() {
+    let mut network = Network::new(100, 1);
+    let mut is_retried = |step, silent_count| {
+        network.silent_members = (1..=silent_count).map(get_peer).collect();
+        network.propose_block(LEADER, build_rank(step));
+        let bundle_count = network.list_transfers("bundle").len();
+        network.finish_round();
+        let has_entry = |bundle: &Transfer| matches!(&bundle.2, Message::Relay(RelayMessage::Bundle { suffixes, .. }) if suffixes[0].0 == ValidatorIndex(1));
+        network.list_transfers("bundle")[bundle_count..].iter().any(has_entry)
+    };
+    assert_eq!(Vec::from_iter((1..=20).filter(|&step| is_retried(step, 20))), [1, 2, 3, 4, 16]);
+    assert_eq!(
+        [(21, 34), (22, 20), (23, 0), (24, 20)].map(|(step, count)| is_retried(step, count)),
+        [true, false, false, true]
+    );
+}
+
+#[test]
+fn only_the_second_message_for_a_member_is_direct() {
+    let mut network = Network::new(16, 1);
+    let members = network.list_members(LEADER).into_iter().chain([get_peer(3)]);
+    network.silent_members = [get_peer(3)].into();
+    network.start_round(LEADER, members.map(|member| build_proposal(build_rank(1), member)).collect());
+    assert_eq!((network.count_direct_messages(), network.list_transfers("bundle").len()), (1, 4));
+}
+
+#[test]
 fn a_lost_reply_is_repeated_through_the_next_relay_without_a_second_delivery() {
     let mut network = Network::new(16, 1);
     network.filter =

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use wildgate_consensus::{Envelope, Input};
 use wildgate_relay::{RelayConfig, RelayLayer, Topic};
-use wildgate_types::{Peer, encode_value, hash_parts};
+use wildgate_types::{Message, Peer, encode_value, hash_parts};
 
 use super::Cluster;
 use super::threads::Work;
@@ -74,7 +74,12 @@ impl Cluster {
         if let Some(participant) = participant {
             envelopes = participant.edit_relayed_envelopes(envelopes);
         }
-        envelopes.into_iter().for_each(|envelope| self.queue_envelope(endpoint, envelope));
+        for envelope in envelopes {
+            if matches!(envelope.message, Message::Relay(_)) {
+                self.send_mutation(endpoint, &envelope);
+            }
+            self.queue_envelope(endpoint, envelope);
+        }
         if deadline < Duration::MAX {
             self.set_timer(endpoint, deadline);
         }

@@ -265,6 +265,7 @@ impl Cluster {
         let mut relayed = Vec::new();
         for envelope in envelopes {
             self.check_envelope(endpoint, &envelope);
+            self.send_mutation(endpoint, &envelope);
             if self.config.tuning.has_relays {
                 relayed.push(envelope);
             } else {
@@ -274,7 +275,6 @@ impl Cluster {
         self.route_envelopes(endpoint, relayed);
     }
 
-    /// Also sends a mutated copy, if the validator is one that does so.
     fn check_envelope(&mut self, endpoint: ProcessIndex, Envelope { recipients, message }: &Envelope) {
         let process = &self.validators[endpoint];
         if !process.is_byzantine {
@@ -302,6 +302,15 @@ impl Cluster {
         if is_view_change_message(message) {
             self.statistics.view_change_messages += recipients.len() as u64;
         }
+    }
+
+    /// Sends a mutated copy of `envelope`, if the process at `endpoint` is a validator that does so.
+    pub(super) fn send_mutation(
+        &mut self,
+        endpoint: ProcessIndex,
+        Envelope { recipients, message }: &Envelope,
+    ) {
+        let Some(process) = self.validators.get(endpoint) else { return };
         let signer = CheapSigner(process.index);
         if process.mutation_probability > 0.0
             && self.generator.random_bool(process.mutation_probability)
