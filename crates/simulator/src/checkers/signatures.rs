@@ -34,10 +34,12 @@ impl SignatureMonitor {
             }
             is_ancestor && vote == parent
         });
+        // Each vote since the learned block must be for a child of it.
         let is_learned = self.learned_blocks.get(&signer).and_then(|blocks| blocks.get(&parent.rank))
             == Some(parent)
-            && (self.votes.get(&signer).and_then(|votes| votes.range(..rank).next_back()))
-                .is_none_or(|(last_rank, _)| *last_rank < parent.rank);
+            && (self.votes.get(&signer).into_iter().flat_map(|votes| votes.range(..rank).rev()))
+                .take_while(|(vote_rank, _)| **vote_rank >= parent.rank)
+                .all(|(_, (vote, _))| vote.parent == parent.block);
         require_condition(continues_votes || is_learned, || {
             format!("validator {signer} voted at rank {rank} on an invalid certificate")
         })
@@ -101,6 +103,19 @@ mod tests {
         votes.iter().for_each(|vote| monitor.check_vote(SIGNER, vote, Rank::default(), false).unwrap());
         let rank = Rank { view: View::new(Epoch(0), 1), step: 1 };
         monitor.check_deferral(SIGNER, rank, &parent).is_ok()
+    }
+
+    #[test]
+    fn learned_block_counts_as_a_vote_until_a_vote_on_another_branch() {
+        let learned = create_child(&VoteData::default());
+        let child = create_child(&learned);
+        for (vote, is_allowed) in [(child, true), (VoteData { parent: ByteArray([9; 32]), ..child }, false)] {
+            let mut monitor = SignatureMonitor::default();
+            monitor.record_learned_block(SIGNER, learned);
+            monitor.check_vote(SIGNER, &vote, Rank::default(), false).unwrap();
+            let rank = Rank { view: View::new(Epoch(0), 1), step: 1 };
+            assert_eq!(monitor.check_deferral(SIGNER, rank, &learned).is_ok(), is_allowed);
+        }
     }
 
     #[test]
