@@ -113,6 +113,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 
 - [controller](controller.md): One controller with epochs, in place of merged plans
 - [process-supervision](process-supervision.md): How processes start, and why they are certain to stop
+- [idle-network](idle-network.md): The blocks, wake-ups and bytes of a network without load
 - [launch-time](launch-time.md): From launch to the first saved record
 - [network-identity](network-identity.md): How a command reaches its own network and no other
 - [fault-limits](fault-limits.md): Keeping accepted faults within what the network tolerates

@@ -11,6 +11,7 @@ extern crate self as wildgate_storage;
 mod active_file;
 mod appender;
 mod base;
+mod block_page;
 #[cfg(test)]
 mod crash_tests;
 mod directory;

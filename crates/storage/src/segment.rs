@@ -14,13 +14,14 @@ use parking_lot::Mutex;
 use wildgate_types::{Block, BlockData, Digest, Height, encode_value};
 
 use crate::StorageError;
+use crate::block_page::{encode_page, restore_votes};
 use crate::directory::TEMPORARY_BLOCKS_FILE_NAME;
 use crate::durability::{fsync_file, remove_file, rename_file};
 use crate::error::IoContext as _;
 use crate::segment_files::{BLOCKS_EXTENSION, DATA_EXTENSION, build_file_name};
 use crate::slot_file::{Slot, SlotFile};
 
-/// Consecutive blocks repeat each other's hashes, so a page compresses far better than one block.
+/// Consecutive blocks repeat or imply most of each other's fields, so a page compresses far better than one block.
 const PAGE_BLOCK_COUNT: usize = 32;
 const COMPRESSION_LEVEL: i32 = 1;
 /// Of the blocks file. It lists the offsets of the heights that have batches, and the pages follow it.
@@ -104,7 +105,7 @@ impl Segment {
             let offsets = (0..).zip(blocks).filter(|(_, block)| !block.batches.is_empty());
             let offsets: Vec<HeightOffset> = offsets.map(|(offset, _)| offset).collect();
             let bodies = [encode_value(&offsets)].into_iter();
-            let bodies = bodies.chain(blocks.chunks(PAGE_BLOCK_COUNT).map(|page| encode_value(&page)));
+            let bodies = bodies.chain(blocks.chunks(PAGE_BLOCK_COUNT).map(encode_page));
             let (mut compressor, mut slots) = (zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?, Vec::new());
             for (index, body) in bodies.enumerate() {
                 slots.push(file.append_body(index, &compressor.compress(&body)?)?);
@@ -174,7 +175,7 @@ impl Segment {
 
     /// The consecutive blocks that are stored together with the one at `height`.
     pub fn read_page(&self, height: Height) -> Result<Vec<Block>, StorageError> {
-        self.read_block_slot(1 + self.locate_height(height) as usize / PAGE_BLOCK_COUNT)
+        self.read_block_slot(1 + self.locate_height(height) as usize / PAGE_BLOCK_COUNT).map(restore_votes)
     }
 
     pub fn list_batch_heights(&self) -> Result<impl Iterator<Item = Height>, StorageError> {
