@@ -14,6 +14,7 @@ pub(crate) struct ProducerDeadline {
     /// `None` outside this validator's turns.
     turn: Option<(View, CommitDeadline)>,
     base_timeout: Duration,
+    round_trip: Duration,
     batches: VecDeque<(BatchHeader, PendingBatch)>,
     last_batch_time: Duration,
     congestion: Congestion,
@@ -42,6 +43,7 @@ impl ProducerDeadline {
             Input::Message(_, Message::Proposal(Proposal { block, .. })) if block.rank > self.latest_rank => {
                 self.record_proposal(context, block)
             }
+            Input::RoundTripMeasured(round_trip) => self.round_trip = *round_trip,
             _ => {}
         }
     }
@@ -91,7 +93,10 @@ impl ProducerDeadline {
             self.allowance = self
                 .congestion
                 .compute_allowance(get_min_base_timeout(context), self.get_base_timeout(context));
-            self.turn = Some((view, CommitDeadline::new(context.now + self.allowance)));
+            let round_timeout = self.congestion.compute_round_timeout(get_min_base_timeout(context));
+            let mut deadline = CommitDeadline::new(view, context.now + self.allowance, round_timeout);
+            deadline.set_round_trip(self.round_trip);
+            self.turn = Some((view, deadline));
         }
         if let Some((_, deadline)) = self.turn.as_mut().filter(|_| !self.has_certificate)
             && context.replica.build_sync_info().highest_certificate.vote.rank.view == view

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::deadline::COMMIT_FACTOR;
+use crate::deadline::PACING_FACTOR;
 
 /// A round of votes, a change of leader and a delay in the scheduler do not shorten with the block interval.
 pub const MIN_BASE_TIMEOUT: Duration = Duration::from_millis(20);
@@ -117,7 +117,7 @@ impl BaseTimeout {
 
     /// `latency` is that of a commit's oldest record.
     pub fn decay_peaks(&mut self, latency: Duration) {
-        if latency <= self.minimum.mul_f64(COMMIT_FACTOR) {
+        if latency <= self.minimum.mul_f64(PACING_FACTOR + 1.0) {
             self.peak_probes = self.peak_probes.map(|peak| peak.mul_f64(PEAK_DECAY_PER_COMMIT));
         }
     }

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use crate::round_timeout::RoundTimeout;
+
 /// A commit latency of up to this many block intervals shows a quiet machine.
 const FREE_LATENCY_FACTOR: f64 = 3.0;
 /// The allowance is this share of the mean latency above that,
@@ -24,6 +26,10 @@ impl Congestion {
     pub fn record_commit(&mut self, latency: Duration, block_interval: Duration) {
         let sample = latency.min(block_interval.mul_f64(FREE_LATENCY_FACTOR) + MAX_EXCESS);
         self.mean_latency = self.mean_latency.mul_f64(1.0 - SAMPLE_WEIGHT) + sample.mul_f64(SAMPLE_WEIGHT);
+    }
+
+    pub fn compute_round_timeout(&self, block_interval: Duration) -> RoundTimeout {
+        RoundTimeout::new(block_interval, self.mean_latency)
     }
 
     /// The excess of `base_timeout` over `block_interval` does not count, since each deadline has it at least once.

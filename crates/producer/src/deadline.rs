@@ -1,20 +1,25 @@
-//! The deadline of a producer's oldest uncommitted batch, in base timeouts.
+//! The deadline of a producer's oldest uncommitted batch.
 //!
-//! An honest leader commits a record within two block intervals and one vote, so a batch is due after three base
-//! timeouts. A leader earns slack by committing early and spends it while a batch is overdue. So a new leader that
-//! does nothing is deposed quickly, an established one survives a pause of its machine, and none stays late for long.
+//! An honest leader commits a record within two block intervals and one round of votes, so a batch is due after two base
+//! timeouts and a round timeout. A leader earns slack by committing early and spends it while a batch is overdue. So a new
+//! leader that does nothing is deposed quickly, an established one survives a pause of its machine, and none stays late
+//! for long.
 
 use std::time::Duration;
 
-/// From the arrival of a batch's first record.
-pub(crate) const COMMIT_FACTOR: f64 = 3.0;
-/// From the start of a turn to its first certificate,
+use wildgate_types::View;
+
+use crate::round_timeout::RoundTimeout;
+
+/// In base timeouts, besides a round timeout: from the arrival of a batch's first record.
+pub(crate) const PACING_FACTOR: f64 = 2.0;
+/// The same before a turn's first commit. Its first blocks are not paced, but it may have started on an idle network.
+const FIRST_PACING_FACTOR: f64 = 1.0;
+/// In round timeouts: from the start of a turn to its first certificate.
 const FIRST_CERTIFICATE_FACTOR: f64 = 1.2;
-/// and from there to its first commit. A turn's first blocks are not paced.
+/// In base timeouts: from there to its first commit.
 const FIRST_COMMIT_FACTOR: f64 = 1.0;
-/// From a record's arrival, before that commit: the turn may have started on an idle network.
-const UNPACED_COMMIT_FACTOR: f64 = 2.0;
-/// Each this many uncommitted payload bytes add a base timeout,
+/// Each this many uncommitted payload bytes add a round timeout,
 const BYTES_PER_TIMEOUT: f64 = (1 << 20) as f64;
 /// but for these, which the other factors cover.
 const FREE_BYTES: usize = 256 << 10;
@@ -38,6 +43,8 @@ pub struct PendingBatch {
 #[derive(Clone, Debug)]
 pub struct CommitDeadline {
     turn_start_time: Duration,
+    round_timeout: RoundTimeout,
+    follows_failed_turn: bool,
     first_certificate_time: Option<Duration>,
     /// `None` before the turn's first commit. It does not grow with the base timeout, which a coalition can raise.
     slack: Option<Duration>,
@@ -48,14 +55,20 @@ pub struct CommitDeadline {
 }
 
 impl CommitDeadline {
-    pub fn new(turn_start_time: Duration) -> Self {
+    pub fn new(view: View, turn_start_time: Duration, round_timeout: RoundTimeout) -> Self {
         Self {
             turn_start_time,
+            round_timeout,
+            follows_failed_turn: view.attempt > 0,
             first_certificate_time: None,
             slack: None,
             last_commit_time: turn_start_time,
             start_timeout: Duration::ZERO,
         }
+    }
+
+    pub fn set_round_trip(&mut self, round_trip: Duration) {
+        self.round_timeout.set_round_trip(round_trip);
     }
 
     pub fn get_start_timeout(&self) -> Duration {
@@ -64,8 +77,8 @@ impl CommitDeadline {
 
     /// Discards the time before `start_time`. Requires a turn without a commit.
     pub fn restart_turn(&mut self, start_time: Duration) {
-        let first_certificate_time = self.first_certificate_time.and(Some(start_time));
-        *self = Self { first_certificate_time, ..Self::new(start_time) };
+        self.first_certificate_time = self.first_certificate_time.and(Some(start_time));
+        (self.turn_start_time, self.last_commit_time) = (start_time, start_time);
     }
 
     pub fn has_certificate(&self) -> bool {
@@ -87,17 +100,35 @@ impl CommitDeadline {
         self.record_certificate(now);
     }
 
+    /// It is `base_timeout` until the first commit after a failed turn, which can leave a backlog and certificates that
+    /// every voter must verify. It also is after a first certificate, since the blocks from there on may be paced.
+    pub fn compute_round_timeout(&self, base_timeout: Duration) -> Duration {
+        if !self.has_commit() && (self.follows_failed_turn || self.has_certificate()) {
+            base_timeout
+        } else {
+            self.round_timeout.compute_value(base_timeout)
+        }
+    }
+
     /// When `batch` starts to use up the leader's slack.
     pub fn compute_due_time(&self, batch: PendingBatch, base_timeout: Duration) -> Duration {
+        self.add_timeouts(batch, base_timeout, self.compute_round_timeout(base_timeout))
+    }
+
+    /// When `batch` is later than any round timeout explains, which suggests a longer base timeout than `base_timeout`.
+    pub fn compute_late_time(&self, batch: PendingBatch, base_timeout: Duration) -> Duration {
+        self.add_timeouts(batch, base_timeout, base_timeout)
+    }
+
+    fn add_timeouts(&self, batch: PendingBatch, base_timeout: Duration, round_timeout: Duration) -> Duration {
         let transfer_factor = batch.backlog_bytes.saturating_sub(FREE_BYTES) as f64 / BYTES_PER_TIMEOUT;
-        let (start_time, factor) = match self.first_certificate_time {
-            Some(time) => (time, FIRST_COMMIT_FACTOR),
-            None => (self.turn_start_time, FIRST_CERTIFICATE_FACTOR),
+        let step_time = match self.first_certificate_time {
+            Some(time) => time + base_timeout.mul_f64(FIRST_COMMIT_FACTOR),
+            None => self.turn_start_time + round_timeout.mul_f64(FIRST_CERTIFICATE_FACTOR),
         };
-        let commit_factor = if self.has_commit() { COMMIT_FACTOR } else { UNPACED_COMMIT_FACTOR };
-        (start_time + base_timeout.mul_f64(factor))
-            .max(batch.start_time + base_timeout.mul_f64(commit_factor))
-            + base_timeout.mul_f64(transfer_factor)
+        let pacing_factor = if self.has_commit() { PACING_FACTOR } else { FIRST_PACING_FACTOR };
+        step_time.max(batch.start_time + base_timeout.mul_f64(pacing_factor) + round_timeout)
+            + round_timeout.mul_f64(transfer_factor)
     }
 
     /// When the leader loses its turn unless `batch` is committed.

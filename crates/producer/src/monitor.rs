@@ -20,9 +20,10 @@ use crate::congestion::Congestion;
 use crate::deadline::{CommitDeadline, PendingBatch};
 use crate::prober::{ProbeResult, Prober};
 use crate::proposal_reach::{ProposalReach, ProposalReports, ReachHistory};
+use crate::round_timeout::COMMIT_ROUND_TRIP_COUNT;
 use crate::transfer::{TransferTimer, UPLOAD_IDLE_TIMEOUT};
 
-/// In base timeouts before the deadline: the latest time for a probe.
+/// In round timeouts before the deadline: the latest time for a probe.
 const PROBE_LEAD_FACTOR: f64 = 0.4;
 /// The least time until a slow probe is repeated. Sooner, the probes of several producers would slow each other.
 const MIN_REMEASURE_INTERVAL: Duration = Duration::from_millis(250);
@@ -32,8 +33,6 @@ const EARLY_COMMIT_FACTOR: f64 = 0.85;
 const EARLY_START_FACTOR: f64 = 0.72;
 /// The round trips in which TCP's slow start brings an idle connection to a new leader up to speed.
 const SLOW_START_ROUND_TRIP_COUNT: u32 = 4;
-/// To the leader and back, and two votes. That part of a commit's latency is no congestion.
-const COMMIT_ROUND_TRIP_COUNT: u32 = 3;
 /// The share of a launch's probe time by which the leader may start later than a quorum.
 const START_SPREAD_FACTOR: f64 = 0.125;
 /// In base timeouts without the backoff: the most that a leader gets while its proposal's reach is unproven.
@@ -180,6 +179,9 @@ impl LeaderMonitor {
 
     pub fn set_round_trip(&mut self, round_trip: Duration) {
         self.round_trip = round_trip;
+        if let Some(turn) = &mut self.turn {
+            turn.deadline.set_round_trip(round_trip);
+        }
     }
 
     fn compute_slow_start_time(&self) -> Duration {
@@ -246,9 +248,12 @@ impl LeaderMonitor {
     pub fn start_turn(&mut self, now: Duration, view: View, leader: ValidatorIndex, delivery_time: Duration) {
         let allowance =
             self.congestion.compute_allowance(self.base_timeout.get_minimum(), self.get_block_interval());
-        let deadline = CommitDeadline::new(
+        let mut deadline = CommitDeadline::new(
+            view,
             (now + allowance).max(delivery_time + self.compute_slow_start_time()) + self.spacing,
+            self.congestion.compute_round_timeout(self.base_timeout.get_minimum()),
         );
+        deadline.set_round_trip(self.round_trip);
         let timeouts = ShareCollector::new(TimeoutCertificate::hash_message(&self.committee, view));
         self.transfer.start_turn(now);
         self.turn = Some(Turn {
@@ -563,9 +568,10 @@ impl LeaderMonitor {
             None => (
                 // Only probes show whether the leader's transfer goes on.
                 deadline
-                    .compute_due_time(oldest?, self.base_timeout.get_minimum())
+                    .compute_late_time(oldest?, self.base_timeout.get_minimum())
                     .saturating_sub(self.transfer.get_timeout()),
-                deadline.compute_deadline(oldest?, base_timeout) - base_timeout.mul_f64(PROBE_LEAD_FACTOR),
+                deadline.compute_deadline(oldest?, base_timeout)
+                    - deadline.compute_round_timeout(base_timeout).mul_f64(PROBE_LEAD_FACTOR),
             ),
         };
         let Some(send_time) = self.prober.get_send_time() else { return Some(late_time.min(final_time)) };

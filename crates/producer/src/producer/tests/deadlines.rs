@@ -7,9 +7,18 @@ use wildgate_types::{Probe, ProbeStatus, VoteData};
 use super::*;
 
 const PROMPT_REPLY: Duration = Duration::from_millis(1);
-/// For a turn's first certificate.
+/// For the first certificate of a turn that follows a failed one.
 const FIRST_DEADLINE: Duration = Duration::from_millis(96);
+const ROUND_TIMEOUT: Duration = Duration::from_millis(40);
+/// For a batch after a turn's first commit: two intervals, a round timeout and the initial slack.
+const COMMIT_DEADLINE: Duration = Duration::from_millis(256);
 const MAX_WAIT: Duration = Duration::from_secs(30);
+
+/// Of an epoch's first view, on a quiet machine.
+fn create_deadline() -> crate::CommitDeadline {
+    let round_timeout = crate::RoundTimeout::new(INTERVAL, Duration::ZERO);
+    crate::CommitDeadline::new(View::default(), Duration::ZERO, round_timeout)
+}
 
 impl Fixture {
     fn get_attempt(&self) -> u32 {
@@ -106,9 +115,9 @@ impl Fixture {
 }
 
 #[test]
-fn leader_has_three_base_timeouts_and_its_slack_and_a_new_leader_less() {
+fn leader_has_two_intervals_a_round_and_its_slack_and_a_new_leader_less() {
     let mut fixture = Fixture::start_active();
-    assert_eq!(fixture.measure_deadline(PROMPT_REPLY), INTERVAL * 37 / 10);
+    assert_eq!(fixture.measure_deadline(PROMPT_REPLY), COMMIT_DEADLINE);
     assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), FIRST_DEADLINE);
 }
 
@@ -132,6 +141,16 @@ fn first_certificate_of_a_turn_gives_it_a_further_base_timeout_only_if_it_is_val
         fixture.wait_for_next_view(3, PROMPT_REPLY)
     });
     assert!(durations[0] == INTERVAL && durations[1] < INTERVAL / 4, "{durations:?}");
+}
+
+/// The turn's unpaced blocks may have been empty.
+#[test]
+fn first_batch_after_a_certificate_has_two_base_timeouts() {
+    let (mut deadline, start_time) = (create_deadline(), 10 * INTERVAL);
+    let batch = crate::PendingBatch { start_time, backlog_bytes: 0 };
+    assert_eq!(deadline.compute_deadline(batch, INTERVAL), start_time + INTERVAL + ROUND_TIMEOUT);
+    deadline.record_certificate(start_time);
+    assert_eq!(deadline.compute_deadline(batch, INTERVAL), start_time + 2 * INTERVAL);
 }
 
 #[test]
@@ -187,12 +206,26 @@ fn commit_keeps_as_much_of_a_slow_probe_as_an_open_one_has_taken() {
 
 #[test]
 fn early_commits_earn_bounded_slack_and_late_ones_spend_it() {
-    let deadlines = [(10, INTERVAL), (10, 3 * INTERVAL), (2, INTERVAL * 13 / 4)].map(|(count, latency)| {
-        let mut fixture = Fixture::start_active();
-        (0..count).for_each(|_| fixture.complete_batch(latency));
-        fixture.measure_deadline(PROMPT_REPLY)
-    });
-    assert_eq!(deadlines, [60, 37, 32].map(|tenths| INTERVAL * tenths / 10));
+    let due_latency = 2 * INTERVAL + ROUND_TIMEOUT;
+    let deadlines =
+        [(10, INTERVAL), (10, due_latency), (2, due_latency + INTERVAL / 4)].map(|(count, latency)| {
+            let mut fixture = Fixture::start_active();
+            (0..count).for_each(|_| fixture.complete_batch(latency));
+            fixture.measure_deadline(PROMPT_REPLY)
+        });
+    assert_eq!(deadlines, [55, 32, 27].map(|tenths| INTERVAL * tenths / 10));
+}
+
+/// A probe costs as much as a block, so it would make a commit that is slightly late later still.
+#[test]
+fn leader_with_slack_is_not_probed_before_a_batch_is_three_intervals_old() {
+    let mut fixture = Fixture::start_active();
+    (0..10).for_each(|_| fixture.complete_batch(INTERVAL));
+    fixture.send_requests(&[1]);
+    fixture.now.elapsed += 3 * INTERVAL - PROMPT_REPLY;
+    assert!(!list_message_kinds(&fixture.poll_output()).contains(&"probe"));
+    fixture.now.elapsed += PROMPT_REPLY;
+    assert!(list_message_kinds(&fixture.poll_output()).contains(&"probe"));
 }
 
 #[test]
@@ -236,7 +269,7 @@ fn slow_probe_during_the_launch_restarts_the_first_deadline_and_does_not_scale_i
     let probe = fixture.poll_probe();
     fixture.now.elapsed += 8 * INTERVAL;
     (0..3).for_each(|sender| fixture.deliver_probe_reply(sender, probe.view, probe.probe_id));
-    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), INTERVAL + FIRST_DEADLINE);
+    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), INTERVAL + ROUND_TIMEOUT * 12 / 10);
 }
 
 /// The simulator's tests require further growth for late messages.
@@ -365,12 +398,12 @@ fn minute_of_failed_turns_raises_the_deadline_to_many_seconds_if_a_quorum_is_rep
 }
 
 #[test]
-fn backlog_extends_the_deadline_by_a_base_timeout_per_mebibyte() {
+fn backlog_extends_the_deadline_by_a_round_timeout_per_mebibyte() {
     let mut fixture = Fixture::start_active();
     let sealed = seal_batch(&fixture.committee, &[]).unwrap();
     let sealed = SealedPayload { payload: vec![0; (4 << 20) + (256 << 10)].into(), ..sealed };
     fixture.producer.send_batch(fixture.now, fixture.now.elapsed, sealed, Vec::new(), BatchDraws::default());
-    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), INTERVAL * 77 / 10);
+    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), COMMIT_DEADLINE + 4 * ROUND_TIMEOUT);
 }
 
 #[test]
@@ -483,13 +516,20 @@ fn round_trip_lengthens_the_base_timeout_but_not_the_slack() {
     let slacks = [Duration::ZERO, INTERVAL].map(|round_trip| {
         let mut base_timeout = crate::base_timeout::BaseTimeout::new(INTERVAL);
         base_timeout.record_probe(Duration::ZERO, INTERVAL, false);
-        let (value, mut deadline) = (base_timeout.get_value(), crate::CommitDeadline::new(Duration::ZERO));
+        let (value, mut deadline) = (base_timeout.get_value(), create_deadline());
         let batch = crate::PendingBatch { start_time: Duration::ZERO, backlog_bytes: 0 };
         let local_value = base_timeout.compute_local_value(round_trip);
         (0..20).for_each(|_| deadline.record_commit(Duration::ZERO, batch, value, local_value));
         deadline.compute_deadline(batch, value) - deadline.compute_due_time(batch, value)
     });
     assert_eq!(slacks.map(|slack| slack.as_millis()), [600, 240]);
+}
+
+#[test]
+fn round_trip_that_is_too_short_to_raise_the_base_timeout_lengthens_the_round_timeout() {
+    let (mut fixture, round_trip) = (Fixture::start_active(), INTERVAL / 8);
+    fixture.producer.set_round_trip(round_trip);
+    assert_eq!(fixture.measure_deadline(round_trip / 2), COMMIT_DEADLINE + 3 * round_trip);
 }
 
 #[test]

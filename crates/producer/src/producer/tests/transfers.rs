@@ -211,5 +211,5 @@ fn wait_behind_an_earlier_upload_does_not_count_against_the_leader() {
         let (turn_time, _) = fixture.run_turn(MAX_TURN_TIME, |_| build_upload_state(Duration::ZERO));
         turn_time.as_millis() / INTERVAL.as_millis()
     });
-    assert_eq!(interval_counts, [0, 2]);
+    assert_eq!(interval_counts, [0, 1]);
 }
