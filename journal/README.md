@@ -120,6 +120,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [multi-machine-control](multi-machine-control.md): Controlling one network on several machines
 - [thousand-validators](thousand-validators.md): 1,000 validators on 100 machines
 - [thousand-validators-on-one-machine](thousand-validators-on-one-machine.md): Connections without a mesh: the dial window and the forecast of turns
+- [relays](relays.md): Forwarding proposals, votes and probes through 31 of 1,000 validators
 - [joining-machines](joining-machines.md): One command for a network on many machines, and Nomad
 - [launch-on-many-machines](launch-on-many-machines.md): What made such a launch quadratic
 - [where-the-time-goes-on-many-machines](where-the-time-goes-on-many-machines.md): Runs on 10 to 125 one-core machines, phase by phase
