@@ -7,10 +7,9 @@ use rand::Rng;
 use wildgate_consensus::Envelope;
 use wildgate_types::{
     Blob, EncryptedReply, Message, MessageId, RelayMessage, ValidatorIndex, compute_transfer_time,
-    encode_value,
 };
 
-use crate::cipher::Cipher;
+use crate::cipher::{Binding, Cipher};
 use crate::routes::Routes;
 use crate::topic::Topic;
 
@@ -104,8 +103,12 @@ impl Broadcast {
         for (bytes, members) in encodings {
             for &member in members {
                 let plaintext = &bytes[self.prefix.len()..];
-                let Some(suffix) = cipher.encrypt_bytes(member.into(), self.id, &self.prefix, plaintext)
-                else {
+                let Some(suffix) = cipher.encrypt_bytes(
+                    member.into(),
+                    self.id,
+                    Binding::Entry { prefix: &self.prefix },
+                    plaintext,
+                ) else {
                     continue;
                 };
                 let latest_relay = routes.get_relay(member);
@@ -179,8 +182,12 @@ impl Broadcast {
     ) -> Option<Message> {
         let relays = &mut self.pending.get_mut(member)?.relays;
         relays.remove(relays.iter().position(|&index| index == relay)?);
-        let bytes =
-            cipher.decrypt_bytes((*member).into(), reply.id, &encode_value(&self.id), &reply.ciphertext)?;
+        let bytes = cipher.decrypt_bytes(
+            (*member).into(),
+            reply.id,
+            Binding::Reply { entry_id: self.id },
+            &reply.ciphertext,
+        )?;
         let message = borsh::from_slice(&bytes).ok().filter(|reply| self.topic.is_answered_by(reply))?;
         self.pending.remove(member);
         if matches!(message, Message::DeferredCertificate(_)) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use wildgate_types::{EncryptedReply, Message, MessageId, Peer, TokenBucket, ValidatorIndex, encode_value};
 
-use crate::cipher::Cipher;
+use crate::cipher::{Binding, Cipher};
 use crate::limits::{MAX_REPLY_BYTES, OPEN_BROADCAST_COUNT, push_bounded};
 use crate::topic::Topic;
 
@@ -97,7 +97,7 @@ impl Member {
         (prefix, suffix): (&[u8], &[u8]),
         cipher: &mut Cipher,
     ) -> EntryOutcome {
-        let Some(suffix) = cipher.decrypt_bytes(origin, id, prefix, suffix) else {
+        let Some(suffix) = cipher.decrypt_bytes(origin, id, Binding::Entry { prefix }, suffix) else {
             return EntryOutcome::Dropped;
         };
         let OriginState { windows, requests, entries } = self.origins.entry(origin).or_default();
@@ -158,7 +158,7 @@ impl Member {
             .filter(|request| request.reply.is_none())?;
         let bytes = Some(encode_value(message)).filter(|bytes| bytes.len() <= MAX_REPLY_BYTES)?;
         let id = cipher.allocate_id();
-        let ciphertext = cipher.encrypt_bytes(origin, id, &encode_value(&request.id), &bytes)?;
+        let ciphertext = cipher.encrypt_bytes(origin, id, Binding::Reply { entry_id: request.id }, &bytes)?;
         let reply = request.reply.insert(EncryptedReply { id, ciphertext }).clone();
         Some(RoutedReply { id: request.id, relays: request.relays.clone(), reply })
     }
