@@ -52,8 +52,8 @@ impl ShareSigner for VoteSigner {
 }
 
 enum VotingKeySet {
-    Bls12(bls::BlsKeySet),
-    Bn254(bn254::KeySet),
+    Bls12(Box<bls::BlsKeySet>),
+    Bn254(Box<bn254::KeySet>),
 }
 
 pub(crate) struct VotingKeys {
@@ -65,14 +65,14 @@ impl VotingKeys {
     pub fn new(genesis: &Genesis) -> Result<Self, GenesisError> {
         let encodings = genesis.validators.iter().map(|validator| &validator.voting_key);
         let keys = match genesis.parse_format_version()? {
-            FormatVersion::V1 => VotingKeySet::Bls12(bls::BlsKeySet::new(
+            FormatVersion::V1 => VotingKeySet::Bls12(Box::new(bls::BlsKeySet::new(
                 encodings.map(bls::decode_key).collect::<Result<_, _>>()?,
-            )),
+            ))),
             FormatVersion::V2 => {
                 let keys = bn254::PublicKey::decode_keys(encodings.map(|key| &key.0)).map_err(|index| {
                     GenesisError::MalformedKey(genesis.validators[index].voting_key.to_string())
                 })?;
-                VotingKeySet::Bn254(bn254::KeySet::new(keys))
+                VotingKeySet::Bn254(Box::new(bn254::KeySet::new(keys)))
             }
         };
         Ok(Self { keys, validator_count: genesis.validators.len() })
