@@ -11,7 +11,7 @@ use crate::effects::Effects;
 use crate::freshness::FreshnessProof;
 use crate::interface::{Event, Phase};
 use crate::timers::Timer;
-use crate::timing::STATUS_RESEND_INTERVAL;
+use crate::timing::compute_status_resend_interval;
 
 #[derive(Default)]
 struct StatusQuery {
@@ -169,7 +169,8 @@ impl Startup {
             };
             let recipients = context.committee.list_validators().filter(is_awaited);
             effects.send_message(recipients, self.build_status_request());
-            effects.timers.set_timer(Timer::StatusResend, context.now + STATUS_RESEND_INTERVAL);
+            let interval = compute_status_resend_interval(context.committee.get_validator_count());
+            effects.timers.set_timer(Timer::StatusResend, context.now + interval);
         }
     }
 }

@@ -9,7 +9,6 @@ use wildgate_types::{ProducerId, Tuning};
 
 /// Between the copies of any message that is repeated until it has its effect. An idle leader proposes as often.
 pub const RETRANSMISSION_INTERVAL: Duration = Duration::from_secs(1);
-pub(crate) const STATUS_RESEND_INTERVAL: Duration = Duration::from_millis(400);
 /// After a pause, this many blocks beyond the first may follow back to back: enough for a commit.
 pub(crate) const BURST_BLOCK_COUNT: u32 = 2;
 
@@ -35,6 +34,13 @@ const MAX_SLOW_PATH_MESSAGE_COUNT: usize = 125;
 /// The slow path is direct, and would otherwise fill the core of each leader that needs relays.
 pub(crate) fn compute_slow_path_factor(tuning: &Tuning, validator_count: usize) -> u32 {
     if tuning.has_relays { validator_count.div_ceil(MAX_SLOW_PATH_MESSAGE_COUNT) as u32 } else { 1 }
+}
+
+/// A validator that needs this whole time to send its status requests never reads the replies.
+pub(crate) fn compute_status_resend_interval(validator_count: usize) -> Duration {
+    const MIN_INTERVAL: Duration = Duration::from_millis(400);
+    const TIME_PER_REQUEST: Duration = Duration::from_millis(2);
+    MIN_INTERVAL.max(TIME_PER_REQUEST * validator_count as u32)
 }
 
 /// A producer's latest `TransferNotice`.
