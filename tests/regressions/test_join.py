@@ -5,6 +5,7 @@ import shutil
 import signal
 import socket
 import threading
+import time
 from types import SimpleNamespace
 from urllib.parse import urlsplit
 
@@ -312,6 +313,22 @@ def test_machine_survives_a_partition_from_the_rendezvous_until_its_timeout(stac
     assert network.retry_write().status == 200
     run.process.kill()
     assert wait_for_exits(pids[2])
+
+
+@pytest.mark.needs("root")
+def test_controller_collects_the_trace_on_open_connections(stack, tmp_path):
+    fleet = Fleet.create_with_namespaces(stack, tmp_path, 4)
+    _, network, _ = start_run(fleet)
+    network.save_values([0])
+
+    def count_accepted_connections():
+        tables = [run_tool(*host.prefix, "grep", "^Tcp:", "/proc/net/snmp").splitlines() for host in fleet.hosts]
+        return sum(int(values.split()[names.split().index("PassiveOpens")]) for names, values in tables)
+
+    first_count = count_accepted_connections()
+    time.sleep(5)
+    # The trace has been collected at least four times. A link opens a second connection for concurrent requests.
+    assert count_accepted_connections() - first_count <= 2 * len(fleet.hosts)
 
 
 def test_first_launch_needs_no_status_queries(fleet):

@@ -57,9 +57,9 @@ pub fn create_instance_client(instance_id: Option<&str>) -> Result<reqwest::Clie
     Ok(configure_client(instance_id)?.pool_max_idle_per_host(0).build()?)
 }
 
-/// As `create_instance_client`, but keeps one connection open.
+/// As `create_instance_client`, but keeps two connections open: for a heartbeat, and a request beside it.
 pub fn create_persistent_client(instance_id: &str) -> Result<reqwest::Client> {
-    Ok(configure_client(Some(instance_id))?.pool_max_idle_per_host(1).build()?)
+    Ok(configure_client(Some(instance_id))?.pool_max_idle_per_host(2).build()?)
 }
 
 fn configure_client(instance_id: Option<&str>) -> Result<reqwest::ClientBuilder> {

@@ -31,6 +31,8 @@ pub(super) struct RemoteMachine {
     link_wakeup: Arc<Notify>,
     /// When this changes, the link abandons its request and its connection.
     connection_number: u64,
+    /// The link's, whose open connections the collection of the trace shares.
+    client: Option<reqwest::Client>,
     /// The step of the last request. Without one, a request is due.
     sent_step: Option<ProposerStep>,
     /// The start of the request in flight.
@@ -67,6 +69,7 @@ pub(crate) struct MachineLinks {
 impl RemoteMachine {
     fn close_connection(&mut self) {
         self.connection_number += 1;
+        self.client = None;
         (self.sent_step, self.request_time, self.report_id) = (None, None, None);
         self.link_wakeup.notify_one();
     }
@@ -149,6 +152,11 @@ impl MachineLinks {
         let has_answered =
             |machine| self.remotes.get(&machine).is_none_or(|remote| remote.answer_time >= Some(time));
         self.campaign.as_ref().is_some_and(|campaign| campaign.proposer.is_sufficient(has_answered))
+    }
+
+    /// `None` unless the link to `machine` is open and has been answered.
+    pub fn get_client(&self, machine: usize) -> Option<reqwest::Client> {
+        self.remotes.get(&machine).filter(|remote| remote.is_reachable)?.client.clone()
     }
 
     pub fn list_unreachable(&self) -> impl Iterator<Item = usize> {
@@ -269,6 +277,7 @@ impl Supervisor {
     ) -> Result<()> {
         let settings = self.get_settings();
         let client = create_persistent_client(&self.instance_id)?;
+        self.state.lock().links.remotes.entry(machine).or_default().client = Some(client.clone());
         let url = self.addresses.get_control_url(machine) + EXCHANGE_PATH;
         // The machines' heartbeats are spread over the interval.
         let interval = compute_heartbeat_interval(settings);

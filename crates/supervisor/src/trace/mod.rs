@@ -230,7 +230,8 @@ impl Supervisor {
         machine: usize,
         query: &PageQuery,
     ) -> impl Future<Output = Option<MachinePage>> + use<> {
-        let request = self.http.post(self.addresses.get_control_url(machine) + MACHINE_TRACE_PATH);
+        let client = self.state.lock().links.get_client(machine).unwrap_or_else(|| self.http.clone());
+        let request = client.post(self.addresses.get_control_url(machine) + MACHINE_TRACE_PATH);
         let request =
             request.bearer_auth(&self.get_settings().control_token).json(query).timeout(PAGE_TIMEOUT);
         async move {
