@@ -23,6 +23,8 @@ use crate::snapshot::SnapshotManifest;
 const DEFAULT_CORES_PER_MACHINE: u16 = 2;
 /// Covers a batch's transfer to the leader and a voter's fsync (journal/timers-across-machines.md).
 const BASE_BLOCK_INTERVAL: Duration = Duration::from_millis(50);
+/// With fewer, a leader's core keeps up with a star, which has two hops less.
+const MIN_RELAYED_VALIDATOR_COUNT: u16 = 201;
 
 #[derive(Serialize, Deserialize)]
 pub struct SpreadNetwork {
@@ -80,9 +82,20 @@ fn compute_tuning(settings: &Settings, cores_per_machine: Option<u16>) -> Tuning
         return Tuning::new(validator_count.into(), count_cores());
     }
     let core_count = cores_per_machine.unwrap_or(DEFAULT_CORES_PER_MACHINE);
-    let tuning = Tuning::new(settings.placement.count_validators(0, validator_count), core_count.into());
-    let leader_interval = BASE_BLOCK_INTERVAL + Tuning::compute_leader_time(validator_count.into());
-    Tuning { block_interval: tuning.block_interval.max(leader_interval), ..tuning }
+    let local_count = settings.placement.count_validators(0, validator_count);
+    compute_machine_tuning(validator_count, local_count, core_count)
+}
+
+/// Relays spread the leader's messages over the machines, which helps only if each has fewer validators than a relay has
+/// members. `journal/where-the-time-goes-on-many-machines.md` has the measurements.
+fn compute_machine_tuning(validator_count: u16, local_count: usize, core_count: u16) -> Tuning {
+    let tuning = Tuning::new(local_count, core_count.into());
+    let has_relays =
+        validator_count >= MIN_RELAYED_VALIDATOR_COUNT && local_count <= validator_count.isqrt().into();
+    // With relays, the leader still sends every byte and checks every vote.
+    let leader_time = Tuning::compute_leader_time(validator_count.into()) / if has_relays { 2 } else { 1 };
+    let block_interval = tuning.block_interval.max(BASE_BLOCK_INTERVAL + leader_time);
+    Tuning { block_interval, has_relays, ..tuning }
 }
 
 pub(crate) fn check_retain_unset(scenario: &Scenario) -> Result<()> {
@@ -181,5 +194,24 @@ impl SpreadNetwork {
         let hostile_count = self.create_initial_state().past_behaviors.len();
         let loss_warning = describe_machine_loss(&self.settings, hostile_count);
         loss_warning.into_iter().chain(describe_colocated_operators(&self.settings)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_large_network_on_many_machines_has_relays() {
+        for (validator_count, local_count, expected) in [
+            (100, 1, (false, 70)),
+            (1_000, 50, (false, 250)),
+            (1_000, 8, (true, 150)),
+            (1_000, 1, (true, 150)),
+        ] {
+            let tuning = compute_machine_tuning(validator_count, local_count, 1);
+            let actual = (tuning.has_relays, tuning.block_interval.as_millis());
+            assert_eq!(actual, expected, "{validator_count} validators, {local_count} per machine");
+        }
     }
 }

@@ -327,7 +327,8 @@ fn init_leaves_the_leader_time_for_each_validator() {
         options.network.validators = Some(validator_count);
         init_network(directory.path(), &options).unwrap().block_interval_ms
     };
-    assert_eq!([100, 500].map(compute_interval_ms), [70, 150]);
+    // 500 validators have relays.
+    assert_eq!([100, 200, 500].map(compute_interval_ms), [70, 90, 100]);
 }
 
 #[test]

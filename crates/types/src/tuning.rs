@@ -14,7 +14,7 @@ pub struct Tuning {
     /// only if `f + 1` validators have the same value.
     pub segment_bytes: u64,
     /// Whether broadcasts go through relays. That divides a leader's and a gateway's messages by about `√n / 2`, but
-    /// adds two hops and more messages in total, so it is off unless one core limits the leader: with hundreds of
+    /// adds two hops and more messages in total, so it is on only where one core limits the leader: with hundreds of
     /// validators on many machines. All nodes need the same value. See `journal/relays.md`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_relays: bool,

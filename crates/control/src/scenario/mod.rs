@@ -149,7 +149,7 @@ pub struct TuningOverrides {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Option<String>")]
     pub segment_size: Option<ByteSize>,
-    /// Whether leaders and gateways reach the validators through relays [default: false]
+    /// Whether leaders and gateways reach the validators through relays [default: true for over 200 validators, if no machine has more than the square root of their count]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub relays: Option<bool>,
     // Scenarios and data directories of release 0.1.0 may have these keys, which have no effect.
