@@ -3,7 +3,7 @@
 use wildgate_beacon::{DrawKind, DrawRequest};
 use wildgate_types::Round;
 
-use crate::record::write_string;
+use crate::record::{write_integer, write_string};
 use crate::scanner::{get_plain_content, scan_members};
 
 /// `None` unless `json` is a `shuffle` or `integers` draw without escapes or nulls. Serde decides about any other text.
@@ -36,10 +36,6 @@ pub(crate) fn parse_plain_draw(json: &str) -> Option<DrawRequest> {
 
 /// Appends the text that `serde_json` gives for `draw`.
 pub(crate) fn write_draw(output: &mut Vec<u8>, draw: &DrawRequest) {
-    fn write_integer(output: &mut Vec<u8>, prefix: &str, value: impl itoa::Integer) {
-        output.extend_from_slice(prefix.as_bytes());
-        output.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
-    }
     write_string(output, r#"{"id":"#, &draw.id);
     write_integer(output, r#","round":"#, draw.round.0);
     match &draw.kind {

@@ -5,7 +5,6 @@
 
 use std::borrow::Cow;
 use std::fmt;
-use std::io::Write as _;
 
 use bytes::Bytes;
 use serde::de::{self, MapAccess, Visitor};
@@ -90,7 +89,9 @@ pub(crate) fn check_record_size(byte_count: usize, get_name: impl Fn() -> String
 
 /// Appends the canonical text `record` to `output`, with `position` and `height` as its first fields.
 pub fn write_positioned_record(output: &mut Vec<u8>, position: Position, height: Height, record: &[u8]) {
-    write!(output, r#"{{"position":{position},"height":{height},"#).expect("a Vec accepts every write");
+    write_integer(output, r#"{"position":"#, position.0);
+    write_integer(output, r#","height":"#, height.0);
+    output.push(b',');
     output.extend_from_slice(record.get(1..).unwrap_or_default());
 }
 
@@ -149,6 +150,11 @@ pub(crate) fn write_string(output: &mut Vec<u8>, prefix: &str, text: &str) {
     output.push(b'"');
     output.extend_from_slice(text.as_bytes());
     output.push(b'"');
+}
+
+pub(crate) fn write_integer(output: &mut Vec<u8>, prefix: &str, value: impl itoa::Integer) {
+    output.extend_from_slice(prefix.as_bytes());
+    output.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
 }
 
 /// `json` as text, without a byte order mark.
