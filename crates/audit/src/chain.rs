@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use wildgate_api::{BeaconState, Draw, HeightSummary};
 use wildgate_beacon::{BeaconLedger, DrawRequest, get_epoch_start};
 use wildgate_consensus::{BlockError, Checkpoint, LightClient, get_schedule_seed};
+use wildgate_types::counts::format_count;
 use wildgate_types::{
     Block, CertificateError, ChainTotals, CommitProof, Committee, Digest, Epoch, FormatVersion, Genesis,
     GenesisError, Height, Position, QuorumCertificate, ValidatorIndex, View,
@@ -291,7 +292,7 @@ impl VerifiedChain {
         let LeaderTotals { epoch_count, rotation_epoch_count, turn_count, hostile_turn_count } =
             report.leaders;
         let hostile_turns = hostile_turn_count.map_or(String::new(), |count| {
-            format!(", {count} of them hostile ({}%)", (100 * count + turn_count / 2) / turn_count.max(1))
+            format!(", {count} hostile ({}%)", (100 * count + turn_count / 2) / turn_count.max(1))
         });
         let (round_count, missing_count) = (report.beacon_round_count, report.missing_height_count);
         let forgeries = match self.counts.forged_certificate_count {
@@ -300,17 +301,14 @@ impl VerifiedChain {
                 format!("; {count} of them only through a descendant, as their leader forged a certificate")
             }
         };
+        let (heights, rounds) = (format_count(height.0, "height"), format_count(round_count, "valid round"));
+        let (epochs, turns) = (format_count(epoch_count, "epoch"), format_count(turn_count, "turn"));
         for (promise, detail) in [
-            (Promise::Saved, format!("{height} heights are certified and committed by a quorum{forgeries}")),
-            (
-                Promise::Beacon,
-                format!("{round_count} rounds are valid; {missing_count} heights show missing"),
-            ),
+            (Promise::Saved, format!("a quorum certified and committed {heights}{forgeries}")),
+            (Promise::Beacon, format!("{rounds}; missing at {}", format_count(missing_count, "height"))),
             (
                 Promise::Leaders,
-                format!(
-                    "{epoch_count} epochs, {rotation_epoch_count} by rotation; {turn_count} turns{hostile_turns}"
-                ),
+                format!("{epochs}, {rotation_epoch_count} by rotation; {turns}{hostile_turns}"),
             ),
         ] {
             report.set_verdict(promise, Verdict::Passed, detail);

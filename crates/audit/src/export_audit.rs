@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use serde::Deserialize;
 use wildgate_api::HeightSummary;
 use wildgate_findings::LogInspector;
+use wildgate_types::counts::format_batch_count;
 use wildgate_types::{Block, Digest, FormatVersion, GENESIS_FORMAT_VERSION, Height};
 
 use crate::chain::{ChainCounts, VerifiedChain, verify_genesis};
@@ -89,8 +90,10 @@ pub fn audit_export(input: impl BufRead, expected_network_id: Option<Digest>) ->
             .add_to_report(report, chain.get_committee().get_format_version());
         report.findings = inspector.list_findings();
         if let count @ 1.. = report.undecodable_batch_count {
-            let detail =
-                format!("{count} batches are exported as undecodable, which only their shards can confirm");
+            let detail = format!(
+                "the export marks {} as undecodable, which only shards can confirm",
+                format_batch_count(count)
+            );
             report.set_verdict(Promise::Integrity, Verdict::Inconclusive, detail);
         }
         Ok(())

@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 use wildgate_control::lock::is_running;
 use wildgate_control::retention::RetentionIndex;
 use wildgate_control::{ConfirmedBlock, DataDir, NetworkDescriptor};
+use wildgate_types::counts::{format_batch_count, format_count};
 use wildgate_types::{CHECKPOINT_PART_BYTES, CommitProof, Committee, Height, ValidatorIndex};
 
 use crate::app_findings::read_finding_settings;
@@ -142,17 +143,19 @@ fn audit_network(
         report.run_draws = Some(run_draws);
         report.findings = inspector.list_findings();
         totals.add_to_report(report, chain.get_committee().get_format_version());
-        let detail = format!("{} batches were restored from the validators' shards", report.batch_count);
+        let detail =
+            format!("restored {} from the validators' shards", format_batch_count(report.batch_count));
         report.set_verdict(Promise::Durable, Verdict::Passed, detail);
         if let count @ 1.. = report.undecodable_batch_count {
             report.notes.push(format!(
-                "{count} batches were encoded wrongly by their writer and read as placeholders"
+                "placeholders replace {} that a writer encoded wrongly",
+                format_batch_count(count)
             ));
         }
         let earlier_keys = Prefix::read_from(&data_dir, audited_height)?.totals.keys;
         let key_count =
             check_keys(&mut totals, &earlier_keys, logs.as_ref(), &chain, &descriptor, &mut report.notes)?;
-        let detail = format!("{key_count} keys were each saved once");
+        let detail = format!("{}, none saved twice", format_count(key_count as u64, "idempotency key"));
         report.set_verdict(Promise::Idempotency, Verdict::Passed, detail);
         let blocks = confirmations
             .into_iter()
@@ -244,5 +247,8 @@ pub(crate) fn compare_heads(chain: &VerifiedChain, heads: &[Head]) -> Result<Str
         return Err(AuditError::Violation(Promise::Agreement, detail));
     }
     let lowest_height = heads.iter().map(|head| head.height).min().unwrap_or_default();
-    Ok(format!("{} logs hold the same blocks; the shortest ends at height {lowest_height}", heads.len()))
+    let logs = format_count(heads.len() as u64, "log");
+    Ok(format!(
+        "the same blocks in {logs} of validators and gateways; the shortest ends at height {lowest_height}"
+    ))
 }

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use wildgate_payload::RequestSpan;
+use wildgate_types::counts::{format_batch_count, format_count};
 use wildgate_types::{BatchHeader, Block, Digest, FormatVersion, Height, Position, encode_value, hash_parts};
 
 use crate::export::ExportedDraw;
@@ -142,21 +143,20 @@ impl RecordTotals {
         (report.record_count, report.batch_count) = (record_count, batch_count);
         report.undecodable_batch_count = undecodable_batch_count;
         report.draws = self.draws.clone();
-        let detail =
-            format!("{record_count} records in {batch_count} batches match their writers' signatures");
+        let (records, batches) = (format_count(record_count, "record"), format_batch_count(batch_count));
+        let detail = format!("the writers' signatures match {records} in {batches}");
         report.set_verdict(Promise::Integrity, Verdict::Passed, detail);
         let DrawTotals { count, pending_count, late_count, forced_count, .. } = self.draws;
-        let forced = if forced_count > 0 { format!("; {forced_count} are forced") } else { String::new() };
+        let forced = if forced_count > 0 { format!(", {forced_count} forced") } else { String::new() };
         let unproven_count = if format_version == FormatVersion::V1 { count - late_count } else { 0 };
         report.draws.late_unproven_count = unproven_count;
         let unproven = if unproven_count > 0 {
-            format!("; format version 1 cannot prove that the other {unproven_count} are not late")
+            format!("; format version 1 cannot prove the `late` flag of the other {unproven_count}")
         } else {
             String::new()
         };
-        let detail = format!(
-            "{count} draws, of which {pending_count} are pending and {late_count} are late{forced}{unproven}"
-        );
+        let draws = format_count(count, "draw");
+        let detail = format!("{draws}: {pending_count} pending, {late_count} late{forced}{unproven}");
         report.set_verdict(Promise::Draws, Verdict::Passed, detail);
     }
 }

@@ -5,6 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 pub use wildgate_control::{LateDraw, Verdict};
 use wildgate_findings::FindingList;
+use wildgate_types::counts::format_count;
 use wildgate_types::{Digest, Height};
 
 pub const MAX_LISTED_LATE_DRAW_COUNT: usize = 1_000;
@@ -161,7 +162,9 @@ impl fmt::Display for AuditReport {
             Some(PromiseResult { detail, .. }) => write!(formatter, "audit {verdict}: {detail}"),
             None => write!(
                 formatter,
-                "audit {verdict}: {record_count} records in {committed_height} heights of network {network_id}"
+                "audit {verdict}: {} in {} of network {network_id}",
+                format_count(*record_count, "record"),
+                format_count(committed_height.0, "height")
             ),
         }
     }

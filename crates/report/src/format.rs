@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+pub(crate) use wildgate_types::counts::format_count;
+
 /// With one decimal, or two below a second.
 pub(crate) fn format_seconds(time_ms: u64) -> String {
     let step_ms = if time_ms < 1_000 { 10 } else { 100 };
@@ -10,11 +12,6 @@ pub(crate) fn format_seconds(time_ms: u64) -> String {
 
 pub(crate) fn format_latency(latency_ms: u64) -> String {
     if latency_ms < 1_000 { format!("{latency_ms} ms") } else { format_seconds(latency_ms) }
-}
-
-/// `1 write` or `2 writes`.
-pub(crate) fn format_count(count: u64, noun: &str) -> String {
-    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
 /// `validator 3` or `validators 0-33, 40`.

@@ -12,6 +12,7 @@ mod certificate;
 mod chain_totals;
 mod checkpoint;
 mod committee;
+pub mod counts;
 mod cutoff_request;
 mod encoding;
 mod genesis;

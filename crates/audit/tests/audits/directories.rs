@@ -34,6 +34,21 @@ fn expect_broken_chain(extend_chain: impl FnOnce(&mut TestChain), promise: Promi
 }
 
 #[test]
+fn summary_has_singular_nouns_for_counts_of_one() {
+    let mut chain = TestChain::new();
+    let draw =
+        r#"{"kind":"roll","data":{},"draw":{"id":"a","round":99,"type":"shuffle","size":3,"count":3}}"#;
+    chain.append_records(&[build_request("a", &[draw])]);
+    chain.append_empty_blocks(2);
+    let text = chain.run_audit().to_string();
+    for expected in
+        ["1 epoch,", "1 turn,", "1 draw: 1 pending", "1 record in 1 batch\n", "1 idempotency key,"]
+    {
+        assert!(text.contains(expected), "{expected:?} is not in {text}");
+    }
+}
+
+#[test]
 fn a_valid_network_passes_without_operators_or_a_gateway() {
     let report = TestChain::create_sample().run_audit();
     assert_eq!((report.get_exit_code(), report.promises.len()), (0, 8), "{report}");

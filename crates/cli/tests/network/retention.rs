@@ -220,7 +220,7 @@ fn the_directory_stays_within_its_size_and_copies_of_it_start_at_the_retained_po
         post_record(url, record_count).header("Wildgate-Retry-Age", 1_001).send().unwrap().json().unwrap();
     assert_eq!(problem["code"], "retry_window_expired");
     let report = run_audit(&network, record_count);
-    assert_eq!(report["promises"][6]["detail"], format!("{record_count} keys were each saved once"));
+    assert_eq!(report["promises"][6]["detail"], format!("{record_count} idempotency keys, none saved twice"));
 
     let directory = tempfile::tempdir().unwrap();
     let [snapshot, export] =
