@@ -16,6 +16,7 @@ import pytest
 BINARY = os.environ.get("WILDGATE_BINARY") or "wildgate"
 APP = [sys.executable, str(Path(__file__).with_name("table_app.py"))]
 SHORT_SEARCH = ["--seed=1", "--runs=2", "--long-delay=0", "--jobs=4"]
+FAILED_JUNIT_CASE = '<testcase name="bet"><failure message="no database"/></testcase>'
 
 
 def run_explore(directory, options, command):
@@ -128,6 +129,7 @@ def test_failure_that_no_replay_repeats_is_inconclusive(tmp_path):
     ("options", "command", "expected_text"),
     [
         ([], ["sh", "-c", "echo no database; exit 7"], "with exit code 7; its output ends with:\n"),
+        ([], ["sh", "-c", 'echo "$0" > "$1"; exit 7', FAILED_JUNIT_CASE, "{junit}"], 'in test "bet": no database'),
         ([], ["true"], "sent no request"),
         (["--select-test=-k"], APP, "lacks {test}"),
         (["--report-dir=/proc/report"], APP, "cannot use --report-dir"),

@@ -34,6 +34,13 @@ async fn run_without_faults(runner: &Runner, stop: &CancellationToken) -> Result
     Ok((result, measure_child_cpu_time()? - start_cpu_time))
 }
 
+/// A runner that writes a JUnit file may print nothing.
+fn describe_failed_test(result: &RunResult) -> Option<String> {
+    let (test, message) =
+        result.failures.iter().find_map(|failure| Some((failure.test.as_ref()?, &failure.message)))?;
+    Some(format!(", in test {test:?}: {message}"))
+}
+
 /// Prepares `runner` for runs with faults. It fails unless the command passes without any, and uses the network.
 pub async fn measure_baseline(
     runner: &mut Runner,
@@ -52,8 +59,9 @@ pub async fn measure_baseline(
     let output_path = result.directory.path().join(OUTPUT_FILE_NAME);
     ensure!(
         result.command_exit_code == 0,
-        "the command fails without faults, with exit code {}; its output ends with:\n{}",
+        "the command fails without faults, with exit code {}{}; its output ends with:\n{}",
         result.command_exit_code,
+        describe_failed_test(&result).unwrap_or_default(),
         quote_output(&output_path)
     );
     runner.baseline_duration = Some(result.duration);

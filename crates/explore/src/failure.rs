@@ -6,6 +6,9 @@ use std::sync::LazyLock;
 use regex_lite::Regex;
 
 const MAX_MESSAGE_CHARACTERS: usize = 200;
+/// Starts the lines that the TypeScript SDK appends to an error's message. They differ in every run, and `node --test`
+/// joins them with the first line.
+const SDK_DIAGNOSTICS_PREFIX: &str = "wildgate network: ";
 
 fn compile_pattern(pattern: &str) -> Regex {
     Regex::new(pattern).expect("the tests use every pattern")
@@ -60,6 +63,7 @@ impl Failure {
     }
 
     fn from_message(text: &str, test: Option<String>) -> Self {
+        let text = text.split_once(SDK_DIAGNOSTICS_PREFIX).map_or(text, |(message, _)| message);
         let line = text.lines().map(str::trim).find(|line| !line.is_empty()).unwrap_or("the test failed");
         let message: String =
             line.chars().filter(|character| !character.is_control()).take(MAX_MESSAGE_CHARACTERS).collect();
@@ -150,6 +154,15 @@ mod tests {
         );
         assert_eq!(failures[0].group, failures[1].group);
         assert_eq!(parse_junit("<testsuite><testcase"), []);
+    }
+
+    #[test]
+    fn sdk_diagnostics_are_not_part_of_a_junit_message_without_line_breaks() {
+        let failures = parse_junit(
+            r#"<testsuite><testcase name="a"><failure message="2 !== 1wildgate network: seed 1, lose_response"/></testcase>
+               <testcase name="b"><failure message="3 !== 1wildgate network: seed 2, save_late"/></testcase></testsuite>"#,
+        );
+        assert_eq!((failures[0].message.as_str(), &failures[0].group), ("2 !== 1", &failures[1].group));
     }
 
     #[test]
