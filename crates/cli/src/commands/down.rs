@@ -22,6 +22,7 @@ pub struct Arguments {
 
 pub async fn run_down(Arguments { local, data_dir, output }: Arguments) -> Result<ExitCode> {
     let scope = if local { StopScope::ThisMachine } else { StopScope::AllMachines };
+    let has_directory = data_dir.get_path().exists();
     let unreachable_urls = stop_network(data_dir.get_path(), scope).await?;
     for url in &unreachable_urls {
         print_diagnostic(format_args!(
@@ -30,6 +31,7 @@ pub async fn run_down(Arguments { local, data_dir, output }: Arguments) -> Resul
     }
     let (is_stopped, directory) = (unreachable_urls.is_empty(), data_dir.get_path().display());
     let text = match unreachable_urls.len() {
+        0 if !has_directory => format!("No network was stopped, because {directory} does not exist."),
         0 => format!("The network in {directory} is stopped."),
         count => format!("The network in {directory} may still run on {count} of its machines."),
     };

@@ -7,9 +7,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use wildgate_report::{RequestLog, RequestRow, TracedTest};
 use wildgate_trace::read_json_lines;
+use wildgate_types::counts::format_count;
 
 use crate::arguments::TargetArguments;
-use crate::output::{OutputArguments, print_text};
+use crate::output::{OutputArguments, print_diagnostic, print_text};
 use crate::trace_file::{TraceReader, list_tests};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -36,9 +37,13 @@ pub struct Arguments {
 
 fn select_tests(lines: &[u8], name: &str) -> Result<Vec<TracedTest>> {
     let mut tests = list_tests(lines)?;
-    let test_count = tests.len();
+    let test_count = tests.len() as u64;
     tests.retain(|test| test.name.contains(name));
-    ensure!(!tests.is_empty(), "no test's name contains {name:?}; the trace has test_count={test_count}");
+    ensure!(
+        !tests.is_empty(),
+        "no test's name contains {name:?}; the trace has {}",
+        format_count(test_count, "test")
+    );
     Ok(tests)
 }
 
@@ -63,8 +68,15 @@ pub async fn run_trace(
 ) -> Result<ExitCode> {
     let create_log = |lines: &[u8]| {
         let tests = test.as_deref().map(|name| select_tests(lines, name)).transpose()?;
-        let mut log = RequestLog::new(key, tests.unwrap_or_default());
+        let mut log = RequestLog::new(key.clone(), tests.unwrap_or_default());
         add_lines(&mut log, lines, output).map(|()| log)
+    };
+    let print_log = |log: RequestLog| {
+        let rows = log.into_rows();
+        if let (Some(key), None, []) = (&key, &test, &rows[..]) {
+            print_diagnostic(format_args!("warning: no request in the trace has the key {key:?}"));
+        }
+        print_rows(rows, output)
     };
     if let Some(path) = trace {
         let log = std::fs::read(&path).map_err(Into::into).and_then(|lines| create_log(&lines));
@@ -72,14 +84,14 @@ pub async fn run_trace(
             true => error,
             false => error.context(format!("cannot read {}", path.display())),
         };
-        return print_rows(log.map_err(describe_error)?.into_rows(), output);
+        return print_log(log.map_err(describe_error)?);
     }
     let control = target.connect_control().await?;
     let (mut reader, mut lines) = (TraceReader::new(&control), Vec::new());
     reader.copy_pages(&mut lines).await?;
     let mut log = create_log(&lines)?;
     if !follow {
-        return print_rows(log.into_rows(), output);
+        return print_log(log);
     }
     loop {
         print_rows(log.take_ended_rows(), output)?;

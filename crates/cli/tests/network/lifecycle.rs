@@ -17,6 +17,13 @@ use crate::harness::*;
 const UP_SMALL: [&str; 4] = ["up", "--detach", "--validators", "4"];
 
 #[test]
+fn down_names_a_data_directory_that_does_not_exist() {
+    let directory = tempfile::tempdir().unwrap();
+    let output = create_command(&["down", "--data-dir", "absent"]).current_dir(directory.path()).output();
+    assert_eq!(expect_success(output.unwrap()), "No network was stopped, because absent does not exist.\n");
+}
+
+#[test]
 fn ready_network_takes_a_draw_and_answers_reads_without_a_retry() {
     let network = TestNetwork::start_scenario("validators = 7\n[[faults]]\ntype = 'beacon_stall'");
     let descriptor = network.read_descriptor();

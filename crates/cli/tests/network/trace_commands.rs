@@ -54,6 +54,9 @@ fn trace_prints_the_requests_of_a_key_or_a_test_with_their_faults() {
         network.run_command(&["trace", "--test", "test_other"]),
         r#"no test's name contains "test_other""#,
     );
+    let output = network.run_command(&["trace", "--key", "absent"]);
+    assert_eq!(output.stderr, b"warning: no request in the trace has the key \"absent\"\n");
+    assert_eq!(expect_success(output), "");
 
     let mut child =
         network.create_command(&["trace", "--follow", "--key", "b"]).stdout(Stdio::piped()).spawn().unwrap();
