@@ -167,6 +167,7 @@ impl<'a> AttackContext<'a> {
             signature: self.sign_vote(block.build_vote_data()).signature,
             timeout_certificate: self.replica.build_sync_info().timeout_certificate,
             shards: Vec::new(),
+            signing_hint: Default::default(),
             block,
         }
     }

@@ -9,7 +9,8 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use wildgate_consensus::{Envelope, Input, Now, Output, Replica, ReplicaConfig, Restored};
 use wildgate_types::{
-    Behavior, BlsSignature, Digest, Height, History, Hostility, Message, RelayMessage, Shard, ShareSigner,
+    Behavior, Blob, BlsSignature, Digest, Height, History, Hostility, Message, RelayMessage, Shard,
+    ShareSigner,
 };
 
 use crate::attack::{Attack, AttackContext, AttackEffects};
@@ -22,6 +23,14 @@ struct SharedSigner(Arc<dyn ShareSigner>);
 impl ShareSigner for SharedSigner {
     fn sign_share(&self, message: &Digest) -> BlsSignature {
         self.0.sign_share(message)
+    }
+
+    fn build_hint(&self, message: &Digest) -> Blob {
+        self.0.build_hint(message)
+    }
+
+    fn sign_with_hint(&self, message: &Digest, hint: &[u8]) -> BlsSignature {
+        self.0.sign_with_hint(message, hint)
     }
 }
 

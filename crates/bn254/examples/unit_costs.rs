@@ -3,7 +3,9 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use wildgate_bn254::{KeySet, PublicKey, Signature, SigningKey, Statement, verify_statements};
+use wildgate_bn254::{
+    KeySet, PublicKey, Signature, SigningKey, Statement, build_signing_hint, verify_statements,
+};
 
 const DST: &[u8] = b"unit costs";
 
@@ -36,6 +38,11 @@ fn main() {
         signature: Signature::decode_bytes(&signature).expect("the aggregate is valid"),
     };
     print_cost("sign", |index| secret_keys[0].sign_message(&[index; 32], DST).encode_bytes());
+    let hints: Vec<_> = (0..100).map(|index| build_signing_hint(&[index; 32], DST)).collect();
+    print_cost("sign with a hint", |index| {
+        secret_keys[0].sign_with_hint(&[index; 32], DST, &hints[usize::from(index)]).encode_bytes()
+    });
+    print_cost("build a hint", |index| build_signing_hint(&[index; 32], DST));
     print_cost("derive a public key", |_| secret_keys[0].derive_public_key());
     print_cost("decode 100 keys", |_| decode_keys());
     print_cost("aggregate 67 shares", |_| Signature::aggregate_shares(&shares[..67]));

@@ -12,7 +12,7 @@ use crate::hashing::evaluate_curve;
 pub const SIGNATURE_BYTES: usize = 48;
 pub const PUBLIC_KEY_BYTES: usize = 96;
 
-const ELEMENT_BYTES: usize = 32;
+pub(crate) const ELEMENT_BYTES: usize = 32;
 /// The bytes before `x` in a signature: zeros, and then 2 if `y` is even or 3 if it is odd.
 const PREFIX_BYTES: usize = SIGNATURE_BYTES - ELEMENT_BYTES;
 const EVEN_PREFIX: u128 = 2;
@@ -23,7 +23,7 @@ pub(crate) fn decode_element(bytes: &[u8]) -> Option<Fq> {
     Fq::from_bigint(BigInt([*a, *b, *c, *d].map(u64::from_be_bytes)))
 }
 
-fn encode_element(element: Fq, output: &mut [u8]) {
+pub(crate) fn encode_element(element: Fq, output: &mut [u8]) {
     for (chunk, limb) in output.rchunks_mut(8).zip(element.into_bigint().0) {
         chunk.copy_from_slice(&limb.to_be_bytes());
     }

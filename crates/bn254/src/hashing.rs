@@ -13,6 +13,17 @@ pub fn evaluate_curve(x: Fq) -> Fq {
     G1Config::add_b(x.square() * x)
 }
 
+/// The hashes of `message` with each counter that are below the modulus.
+pub fn list_candidates(message: &[u8], dst: &[u8]) -> impl Iterator<Item = Fq> + use<> {
+    let prefix = Sha256::new().chain_update((dst.len() as u32).to_be_bytes()).chain_update(dst);
+    let prefix = prefix.chain_update(message);
+    (0..u32::MAX).filter_map(move |counter| {
+        let mut bytes = prefix.clone().chain_update(counter.to_be_bytes()).finalize();
+        bytes[0] &= 0x3f;
+        decode_element(&bytes)
+    })
+}
+
 /// A hashed message, before the square root that a signer does not need. `y` is the root that is itself a square.
 pub struct HashedMessage {
     pub x: Fq,
@@ -22,15 +33,8 @@ pub struct HashedMessage {
 impl HashedMessage {
     /// Each counter succeeds with probability 0.38, so a message that takes 200 of them costs `2^137` hashes to find.
     pub fn new(message: &[u8], dst: &[u8]) -> Self {
-        let prefix = Sha256::new().chain_update((dst.len() as u32).to_be_bytes()).chain_update(dst);
-        let prefix = prefix.chain_update(message);
-        let try_counter = |counter: u32| {
-            let mut bytes = prefix.clone().chain_update(counter.to_be_bytes()).finalize();
-            bytes[0] &= 0x3f;
-            let x = decode_element(&bytes)?;
-            Some(Self { x, y_squared: evaluate_curve(x) }).filter(|hashed| is_square(hashed.y_squared))
-        };
-        (0..u32::MAX).find_map(try_counter).expect("one of 2^32 counters gives a point")
+        let mut candidates = list_candidates(message, dst).map(|x| Self { x, y_squared: evaluate_curve(x) });
+        candidates.find(|hashed| is_square(hashed.y_squared)).expect("one of 2^32 counters gives a point")
     }
 
     pub fn compute_point(&self) -> G1Affine {

@@ -10,6 +10,8 @@ mod curve;
 mod encoding;
 mod field;
 mod hashing;
+#[cfg(target_arch = "x86_64")]
+mod hint;
 mod inversion;
 mod multiplication;
 mod secret_key;
@@ -20,5 +22,5 @@ mod vector;
 mod verification;
 
 pub use encoding::{PUBLIC_KEY_BYTES, PublicKey, SIGNATURE_BYTES, Signature};
-pub use secret_key::SigningKey;
+pub use secret_key::{SigningKey, build_signing_hint};
 pub use verification::{KeySet, Statement, verify_statements};

@@ -16,13 +16,44 @@ const TABLE_LENGTH: usize = 1 << (WINDOW_BITS - 2);
 pub(crate) struct RecodedScalar(Vec<[i8; 2]>);
 
 impl RecodedScalar {
-    /// Each half is whether it is positive, and its absolute value. The vector code takes only digits from -1 to 1.
+    /// Each half is whether it is positive, and its absolute value.
     pub fn from_halves(halves: [(bool, Fr); 2]) -> Self {
         #[cfg(target_arch = "x86_64")]
         if VectorUnit::detect_support().is_some() {
-            return Self::with_window(halves, 2);
+            return Self::with_units(halves);
         }
         Self::with_window(halves, WINDOW_BITS)
+    }
+
+    /// Each pair of digits is 0, or the sixth root of unity `±1`, `±LAMBDA` or `±(1 + LAMBDA)`, whose product with a point
+    /// costs no addition. Either sign would do, so the one is chosen after which the next pair is 0, if there is one.
+    #[cfg(target_arch = "x86_64")]
+    fn with_units(halves: [(bool, Fr); 2]) -> Self {
+        let signs = halves.map(|(is_positive, _)| if is_positive { 1 } else { -1 });
+        let mut magnitudes = halves.map(|(_, half)| half.into_bigint());
+        // What remains of each half is its signed magnitude plus its carry, which is from -2 to 2.
+        let (mut carries, mut digits) = ([0_i8; 2], Vec::new());
+        while carries != [0; 2] || magnitudes.iter().any(|magnitude| !magnitude.is_zero()) {
+            let get_low_bits = |mask: u64| {
+                [0, 1].map(|half| signs[half] * (magnitudes[half].0[0] & mask) as i8 + carries[half])
+            };
+            let (low, two_low) = (get_low_bits(1), get_low_bits(3));
+            let unit = low.map(|value| value & 1);
+            let rank_choice = |choice: &[i8; 2]| {
+                let rests = [0, 1].map(|half| two_low[half] - choice[half]);
+                (rests.iter().any(|rest| rest % 4 != 0), rests[0].abs() + rests[1].abs())
+            };
+            let pair = std::cmp::min_by_key(unit, unit.map(|digit| -digit), rank_choice);
+            carries = [0, 1].map(|half| (low[half] - pair[half]) / 2);
+            magnitudes.iter_mut().for_each(BigInteger::div2);
+            digits.push(pair);
+        }
+        Self(digits)
+    }
+
+    #[cfg(target_arch = "x86_64")]
+    pub fn get_digits(&self) -> &[[i8; 2]] {
+        &self.0
     }
 
     pub fn with_window(halves: [(bool, Fr); 2], window_bits: usize) -> Self {

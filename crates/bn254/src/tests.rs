@@ -62,6 +62,7 @@ proptest! {
         prop_assert_eq!(digits.multiply_portably(point), signature.0);
         let (product, inverse) = digits.multiply_and_invert_portably(point, point.y.square());
         prop_assert_eq!(inverse * product.z * point.y, Fq::ONE);
+        prop_assert_eq!(key.sign_with_hint(&message, DST, &build_signing_hint(&message, DST)), signature);
         prop_assert!(y.legendre().is_qr());
         prop_assert_eq!((signature.0.x, signature.0.y), (convert_fq(expected.x), convert_fq(expected.y)));
         prop_assert_eq!(Signature::decode_bytes(&signature.encode_bytes()), Some(signature));

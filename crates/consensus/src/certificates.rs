@@ -77,9 +77,10 @@ impl Certificates {
         &mut self,
         data: VoteData,
         parent_rank: Rank,
+        signing_hint: &[u8],
         effects: &mut Effects,
     ) -> Option<Volatile<Vote>> {
-        let result = self.safety.sign_vote(data, parent_rank, effects);
+        let result = self.safety.sign_vote(data, parent_rank, signing_hint, effects);
         result.map_err(|refusal| effects.report_event(Event::RefusedVote(refusal))).ok()
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use wildgate_types::{
-    Message, QuorumCertificate, ValidatorIndex, Verified, Vote, VoteData, compute_transfer_time,
+    Message, Proposal, QuorumCertificate, ValidatorIndex, Verified, Vote, VoteData, compute_transfer_time,
 };
 
 use crate::collector::ShareCollector;
@@ -155,7 +155,9 @@ impl OpenProposal {
         if self.collector.has_share(recipient) {
             return;
         }
-        let message = self.proposal.build_proposal(recipient).map(Message::Proposal);
+        let signing_hint = self.proposal.signing_hint.clone();
+        let proposal = self.proposal.build_proposal(recipient);
+        let message = proposal.map(|proposal| Message::Proposal(Proposal { signing_hint, ..proposal }));
         effects.send_after_fsync([recipient], message);
     }
 }

@@ -309,7 +309,9 @@ impl Proposer {
         let data = block.build_vote_data();
         let own_shards = shards.iter().map(|set| set.build_shard(context.index)).collect();
         store_proposal(certificates, &data, &block, own_shards, effects);
-        let own_vote = certificates.sign_vote(data, block.parent_certificate.vote.rank, effects)?;
+        let signing_hint = certificates.get_safety().build_signing_hint(&data);
+        let own_vote =
+            certificates.sign_vote(data, block.parent_certificate.vote.rank, &signing_hint, effects)?;
 
         self.last_proposal_time = Some(context.now);
         let timeout_certificate = certificates.get_timeout_certificate(context.view).cloned();
@@ -317,7 +319,8 @@ impl Proposer {
         if let Some(time) = self.learners.get_fallback_time(context, context.now) {
             effects.timers.set_timer(Timer::VoteFallback, time);
         }
-        let proposal = SignedProposal { block: block.clone(), shards, timeout_certificate, own_vote };
+        let proposal =
+            SignedProposal { block: block.clone(), shards, timeout_certificate, own_vote, signing_hint };
         self.open.insert(OpenProposal::new(context, proposal)).broadcast_proposal(
             context,
             &self.learners,

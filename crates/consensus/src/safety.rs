@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use wildgate_types::{
-    Block, BlsSignature, CommitProof, Committee, LogRecord, QuorumCertificate, Rank, Recovery, ShareSigner,
-    TimeoutCertificate, ValidatorIndex, Verified, View, Vote, VoteData, VotingState,
+    Blob, Block, BlsSignature, CommitProof, Committee, LogRecord, QuorumCertificate, Rank, Recovery,
+    ShareSigner, TimeoutCertificate, ValidatorIndex, Verified, View, Vote, VoteData, VotingState,
 };
 
 use crate::effects::{Effects, Volatile};
@@ -172,15 +172,21 @@ impl Safety {
         self.modify_state().timeout_certificate = Some(certificate.into_inner());
     }
 
+    pub fn build_signing_hint(&self, data: &VoteData) -> Blob {
+        self.signer.build_hint(&data.hash_message(&self.committee))
+    }
+
+    /// `signing_hint` cannot change the vote.
     pub fn sign_vote(
         &mut self,
         data: VoteData,
         parent_rank: Rank,
+        signing_hint: &[u8],
         effects: &mut Effects,
     ) -> Result<Volatile<Vote>, VoteRefusal> {
         self.record_vote(data, parent_rank)?;
         self.persist_state(effects);
-        let signature = self.signer.sign_share(&data.hash_message(&self.committee));
+        let signature = self.signer.sign_with_hint(&data.hash_message(&self.committee), signing_hint);
         Ok(Volatile::new(Vote { data, signature }))
     }
 

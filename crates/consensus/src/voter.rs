@@ -1,7 +1,7 @@
 //! Classifies proposals, and votes for the accepted one.
 
 use wildgate_beacon::AttestationPool;
-use wildgate_types::{Block, BlockData, LogRecord, Message, Proposal, Rank, Shard, Vote, VoteData};
+use wildgate_types::{Blob, Block, BlockData, LogRecord, Message, Proposal, Rank, Shard, Vote, VoteData};
 
 use crate::certificates::Certificates;
 use crate::chain::{BlockError, Shortcuts, is_within_block_limits};
@@ -43,6 +43,8 @@ impl ProposalDecision {
 struct AcceptedBlock {
     leader_vote: Vote,
     parent_rank: Rank,
+    /// Empty once the vote is decided.
+    signing_hint: Blob,
     is_decided: bool,
     own_vote: Option<Volatile<Vote>>,
 }
@@ -123,13 +125,14 @@ impl Voter {
         proposal: Proposal,
         effects: &mut Effects,
     ) -> Result<Block, Violation> {
-        let Proposal { block, shards, signature, .. } = proposal;
+        let Proposal { block, shards, signature, signing_hint, .. } = proposal;
         check_contents(context, certificates, attestations, &block, &shards)?;
         let data = block.build_vote_data();
         store_proposal(certificates, &data, &block, shards, effects);
         self.accepted = Some(AcceptedBlock {
             leader_vote: Vote { data, signature },
             parent_rank: block.parent_certificate.vote.rank,
+            signing_hint,
             is_decided: false,
             own_vote: None,
         });
@@ -140,7 +143,9 @@ impl Voter {
     pub fn cast_vote(&mut self, context: &Context, certificates: &mut Certificates, effects: &mut Effects) {
         let Some(accepted @ AcceptedBlock { is_decided: false, .. }) = &mut self.accepted else { return };
         accepted.is_decided = true;
-        accepted.own_vote = certificates.sign_vote(accepted.leader_vote.data, accepted.parent_rank, effects);
+        let signing_hint = std::mem::take(&mut accepted.signing_hint);
+        accepted.own_vote =
+            certificates.sign_vote(accepted.leader_vote.data, accepted.parent_rank, &signing_hint, effects);
         self.send_vote(context, effects);
     }
 

@@ -59,5 +59,5 @@ pub use relay::*;
 pub use signature::*;
 pub use token_bucket::TokenBucket;
 pub use tuning::*;
-pub use voting_keys::VoteSigner;
+pub use voting_keys::{HintingSigner, VoteSigner};
 pub use writer_mac::*;

@@ -190,6 +190,8 @@ pub struct Proposal {
     pub signature: BlsSignature,
     /// The sync info for the block's view, unless the parent's certificate is.
     pub timeout_certificate: Option<TimeoutCertificate>,
+    /// For [`crate::ShareSigner::sign_with_hint`]. It may be empty or false.
+    pub signing_hint: Blob,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -58,6 +58,16 @@ pub trait SignatureScheme: Send + Sync {
 /// Holds a validator's voting key.
 pub trait ShareSigner: Send + Sync {
     fn sign_share(&self, message: &Digest) -> BlsSignature;
+
+    /// The work on `message` that is the same for every signer.
+    fn build_hint(&self, _message: &Digest) -> crate::Blob {
+        crate::Blob::default()
+    }
+
+    /// The result of [`Self::sign_share`], whatever the hint is, and sooner with that of [`Self::build_hint`].
+    fn sign_with_hint(&self, message: &Digest, _hint: &[u8]) -> BlsSignature {
+        self.sign_share(message)
+    }
 }
 
 /// Holds a writer's or an operator's key.

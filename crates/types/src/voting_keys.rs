@@ -3,7 +3,7 @@
 use wildgate_bn254 as bn254;
 
 use crate::{
-    AggregateClaim, BlsPublicKey, BlsSignature, BlsSigner, ByteArray, Digest, FormatVersion, Genesis,
+    AggregateClaim, Blob, BlsPublicKey, BlsSignature, BlsSigner, ByteArray, Digest, FormatVersion, Genesis,
     GenesisError, GenesisValidator, SecretKey, ShareSigner, ValidatorIndex, bls,
 };
 
@@ -47,6 +47,32 @@ impl ShareSigner for VoteSigner {
         match self {
             Self::Bls12(signer) => signer.sign_message(&message.0, BLS12_VOTE_DST),
             Self::Bn254(signer) => ByteArray(signer.sign_message(&message.0, BN254_VOTE_DST).encode_bytes()),
+        }
+    }
+}
+
+/// A signer that builds and uses hints. Each adds about 512 bytes to a proposal, and saves its voter 10 to 15 µs, so it
+/// is for validators that share one machine's cores. See `journal/cost-of-a-vote.md`.
+pub struct HintingSigner(pub VoteSigner);
+
+impl ShareSigner for HintingSigner {
+    fn sign_share(&self, message: &Digest) -> BlsSignature {
+        self.0.sign_share(message)
+    }
+
+    fn build_hint(&self, message: &Digest) -> Blob {
+        match self.0 {
+            VoteSigner::Bls12(_) => Blob::default(),
+            VoteSigner::Bn254(_) => bn254::build_signing_hint(&message.0, BN254_VOTE_DST).into(),
+        }
+    }
+
+    fn sign_with_hint(&self, message: &Digest, hint: &[u8]) -> BlsSignature {
+        match &self.0 {
+            VoteSigner::Bls12(_) => self.sign_share(message),
+            VoteSigner::Bn254(signer) => {
+                ByteArray(signer.sign_with_hint(&message.0, BN254_VOTE_DST, hint).encode_bytes())
+            }
         }
     }
 }

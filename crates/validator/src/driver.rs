@@ -26,8 +26,8 @@ use wildgate_storage::{Log, LogReader};
 use wildgate_transport::{DialPriority, Poller, RoundTripSampler, TransportEvent};
 use wildgate_types::limits::MAX_URGENT_SYNC_BLOCK_COUNT;
 use wildgate_types::{
-    Block, BlockData, CommittedSegment, Committee, Height, LogRecord, Message, Peer, ProducerId,
-    SyncResponse, ValidatorIndex, VoteSigner, WriterMacKey,
+    Block, BlockData, CommittedSegment, Committee, Height, HintingSigner, LogRecord, Message, Peer,
+    ProducerId, SyncResponse, ValidatorIndex, VoteSigner, WriterMacKey,
 };
 
 pub(crate) use self::relaying::create_relay_layer;
@@ -83,15 +83,15 @@ pub(crate) fn create_participant(
     index: ValidatorIndex,
     log: &LogReader,
     chain: ChainState,
+    is_local_network: bool,
     start_time: Instant,
 ) -> anyhow::Result<Participant> {
+    let signer = VoteSigner::new(committee.get_format_version(), &config.keys.bls)
+        .context("keys.bls is not a valid secret key")?;
     let replica_config = ReplicaConfig {
         committee: committee.clone(),
         index,
-        signer: Box::new(
-            VoteSigner::new(committee.get_format_version(), &config.keys.bls)
-                .context("keys.bls is not a valid secret key")?,
-        ),
+        signer: if is_local_network { Box::new(HintingSigner(signer)) } else { Box::new(signer) },
         mac_keys: WriterMacKey::derive_keys(committee, Peer::Validator(index), &config.keys),
         tuning: config.tuning,
         nonce: rand::random(),

@@ -25,6 +25,7 @@ mod turn_forecast;
 mod vote_delays;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -117,6 +118,8 @@ async fn serve_as_validator(context: NodeContext) -> anyhow::Result<()> {
     let mut restored = restore_log(&config.data_dir, &committee, index, retention)?;
     write_initial_state(&mut restored.log, &mut config, &committee)?;
     let addresses = std::mem::take(&mut config.addresses);
+    let is_local_network = (addresses.validators.iter())
+        .all(|node| node.peer.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback()));
     let (transport, poller) = Transport::start_with_poller(
         committee.clone(),
         config.identity,
@@ -142,7 +145,8 @@ async fn serve_as_validator(context: NodeContext) -> anyhow::Result<()> {
     let RestoredLog { log, chain, chain_index } = restored;
     let maintenance = Maintenance::new(&config, committee.clone(), faults.clone());
     let start_time = std::time::Instant::now();
-    let participant = driver::create_participant(&config, &committee, index, &log, chain, start_time)?;
+    let participant =
+        driver::create_participant(&config, &committee, index, &log, chain, is_local_network, start_time)?;
     let relay_layer = driver::create_relay_layer(&config, &committee, index);
     let validator = Arc::new(Validator {
         index,

@@ -67,7 +67,13 @@ fn build_future_proposal(context: &AttackContext<'_>, block: &Block, sync_info: 
     };
     // A recipient verifies a proposal's own signature only as evidence of a double proposal.
     let (signature, timeout_certificate) = (Default::default(), sync_info.timeout_certificate.clone());
-    Message::Proposal(Proposal { block, shards: Vec::new(), signature, timeout_certificate })
+    Message::Proposal(Proposal {
+        block,
+        shards: Vec::new(),
+        signature,
+        timeout_certificate,
+        signing_hint: Default::default(),
+    })
 }
 
 /// A claim that `block` is certified already. An honest voter may pass on an invalid deferred certificate, so this

@@ -115,6 +115,15 @@ impl Lanes {
         map_limbs!(limb = self => _mm512_permutexvar_epi64(load_vector(sources), limb))
     }
 
+    /// Sets each lane whose bit is in `mask` to lane `source` of `other`.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn copy_lanes(&mut self, mask: u8, other: &Self, source: i64) {
+        for (limb, &other_limb) in self.0.iter_mut().zip(&other.0) {
+            *limb = _mm512_mask_permutexvar_epi64(*limb, mask, _mm512_set1_epi64(source), other_limb);
+        }
+    }
+
     /// Propagates the carries of a value from 0 to `84p`.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]

@@ -16,6 +16,7 @@ use std::arch::is_x86_feature_detected;
 
 use crate::curve::{Fq12, G1Affine, G1Projective, G2Affine};
 use crate::field::Fq;
+use crate::hint::Multiples;
 
 /// Exists only if the CPU has the instructions.
 #[derive(Clone, Copy)]
@@ -32,8 +33,8 @@ impl VectorUnit {
         unsafe { lanes::compute_inverse_roots(elements) }
     }
 
-    /// `digits` are those of both halves of a scalar, least significant first, and each is -1, 0 or 1. The
-    /// inverse root of `radicand` comes at no further cost, if the scalar has full length.
+    /// `digits` are those of both halves of a scalar, least significant first, and each pair is 0 or a sixth
+    /// root of unity. The inverse root of `radicand` comes at no further cost, if the scalar has full length.
     pub fn multiply_point(
         self,
         digits: &[[i8; 2]],
@@ -42,6 +43,12 @@ impl VectorUnit {
     ) -> (G1Projective, Option<Fq>) {
         // SAFETY: as above.
         unsafe { multiplication::multiply_point(digits, point, radicand) }
+    }
+
+    /// The product of the first of `multiples`; `None` if any other is false, or if the product is the identity.
+    pub fn multiply_from_multiples(self, digits: &[[i8; 2]], multiples: &Multiples) -> Option<G1Affine> {
+        // SAFETY: as above.
+        unsafe { multiplication::multiply_from_multiples(digits, multiples) }
     }
 
     /// The product of the pairings. No point may be the identity.

@@ -263,7 +263,7 @@ impl Fixture {
         let shards = batch.iter().map(build_shard).collect();
         let block = self.build_block(attempt, batch.into_iter().map(|batch| batch.signed_header).collect());
         let signature = self.sign_vote(attempt, block.build_vote_data()).signature;
-        Proposal { block, shards, signature, timeout_certificate: None }
+        Proposal { block, shards, signature, timeout_certificate: None, signing_hint: Default::default() }
     }
 
     /// The leader of view 0.0 proposes its next block, and a block interval passes.

@@ -174,7 +174,13 @@ impl Forger<'_> {
             (self.draw_block(turn, certificate), self.draw_view_sync_info(turn.0));
         let sets: Vec<_> = batches.into_iter().map(|batch| ShardSet::new(batch.shards)).collect();
         let signature = self.sign_vote(block.proposer, &block).signature;
-        let proposal = Proposal { block, shards: Vec::new(), signature, timeout_certificate };
+        let proposal = Proposal {
+            block,
+            shards: Vec::new(),
+            signature,
+            timeout_certificate,
+            signing_hint: Default::default(),
+        };
         let address_proposal = |recipient| {
             let shards = self.draw_shards(&sets, recipient);
             let proposal = Proposal { shards, ..proposal.clone() };

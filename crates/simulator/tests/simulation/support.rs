@@ -84,5 +84,11 @@ pub fn build_block(cluster: &Cluster, proposer: ValidatorIndex, rank: Rank) -> B
 pub fn sign_proposal(cluster: &Cluster, block: Block) -> Message {
     let signature = CheapSigner(block.proposer)
         .sign_share(&block.build_vote_data().hash_message(cluster.get_committee()));
-    Message::Proposal(Proposal { block, shards: Vec::new(), signature, timeout_certificate: None })
+    Message::Proposal(Proposal {
+        block,
+        shards: Vec::new(),
+        signature,
+        timeout_certificate: None,
+        signing_hint: Default::default(),
+    })
 }

@@ -65,6 +65,7 @@ pub fn build_refused_proposal(
         shards: Vec::new(),
         signature: BlsSignature::default(),
         timeout_certificate,
+        signing_hint: Default::default(),
     })
 }
 
