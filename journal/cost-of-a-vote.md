@@ -31,6 +31,7 @@ So outside the signature a vote executes only 80,000 instructions, and took 130 
 | Decrypt and decode in the read buffer, and store raw keys; encode into a tail that never moves; signer bitmaps without an allocation. Timed together. | -3.5%: the cipher -30%, the allocator -17%, copies -9% | -22 MiB |
 | Free lists for the voting thread | -5.2%: the allocator fell from 1,550 samples to 526 | +7 MiB |
 | Huge pages for the code | -4.6%, in two runs; the product's own code -14 and -18% | +6 to 13 MiB |
+| Signing hints, after [learners](learners.md) and at an interval of 50 ms | -4.8%: the curves fell from 5,475 samples to 4,243, and the leader's rose by 110 | |
 
 **The free lists** gain where glibc's thread cache did not (858 samples to 606, for 13 MiB), because they also serve the shard and the vectors of 1 to 4 KiB, never read a neighbor's header, and
 have no atomic operation. Other allocators cost [130 to 490 MiB](validator-resources.md#cpu-time-per-block).
@@ -38,6 +39,34 @@ have no atomic operation. Other allocators cost [130 to 490 MiB](validator-resou
 **Huge pages** need segments whose addresses and file offsets agree modulo 2 MiB, and one `MADV_COLLAPSE` by the supervisor, which takes 15 to 35 ms. The nodes then map them without advice.
 `MADV_HUGEPAGE` alone, as in [the earlier attempt](validator-hot-path.md#not-kept), does nothing for a file that is already cached in small pages.
 The first two runs of this change showed 0 and 2% in the totals of `bench`, and it was nearly dropped. Those totals vary by 3% between two copies of one build.
+
+## The curve
+
+After those changes and the learners, signing was a fifth of the voting threads' time and 40% of the floor's, and pairing checks another 5 to 13%. In µs with warm caches, from `unit_costs`:
+
+| Change, each on top of the last | Sign | Check one certificate | Two at once |
+|---|---|---|---|
+| Before | 25.0 | 328 to 346 | 426 to 437 |
+| The lanes hold one step of one pair; three real products per term in `Fq12`; a square with 21 products; windows in the final exponent | | 291 | 422 to 437 |
+| Single products in `Fq2` with four real ones again | | 260 to 266 | 388 to 396 |
+| A sum of keys starts from the last one. The example repeats its signers, which is the best case. | | 225 to 234 | 322 to 360 |
+| Digits that are sixth roots of unity, and no addition to an empty sum | 23.6 | | |
+| With the leader's hint, which costs the leader 53 | **14.7** | | |
+
+The pairing's instruction count nearly halved, and I expected its time to do so. The short steps are bound by latency instead, and Karatsuba's extra sums cost more than a single product saves.
+
+**The hint.** A signature's 128 doublings depend on each other, and two levels of products per doubling are the least. [The scheme's entry](vote-scheme.md) concluded that the leader has nothing to help with, because a
+voter that multiplies a point of the leader's choice signs any message. But checking is parallel where computing is not: given every 16th multiple, each lane doubles 16 times and must arrive at the next lane's start.
+Square roots likewise prove the hashed point without a Jacobi symbol. A false hint costs the voter under half a signature more. Between machines the cores are not shared and the leader's uplink is the limit,
+so hints are sent only if all validators have loopback addresses. The simulator's signers have none.
+
+## Background work
+
+| Suspect | Measurement |
+|---|---|
+| Sealing | About 24 ms of CPU time per validator and segment, over half of it in the page cache. Healthy, on one core at 45 ms, the p99 was 128 ms with it and 127 without, side by side on one disk. On 4 cores it was 73 to 77 ms before and 75 to 81 during it. Not changed. |
+| Readers on one core | With the gateway's and the validators' savings, all of 6,050 lookups and 3,024 polls were answered, with a p99 of 72 and 60 ms, at an interval of 120 ms. |
+| Device operations | Per vote: one write of 27 kB, of which about half is zeros ahead, one flush, and 0.4 writes of an inode. Reads add 0.2. `fallocate` would save those zeros, and [cost a journal commit](fsync-method.md#many-networks-on-one-disk) elsewhere. Not changed. |
 
 ## What failed
 
