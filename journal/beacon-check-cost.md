@@ -51,3 +51,11 @@ hardly delayed it. The thread now yields first, and the voting thread cancels a 
 | The idle threads' CPU time in those runs; the voting threads' checks (ms) | 742, 702; 440, 312 | 437, 521; 451, 349 |
 
 So it matters only on a saturated core. In the first row, with one leader throughout, most windows of 2 s have a p99 of 154 to 172 ms with the yield, although two of three have a round.
+
+## What stands in the way
+
+With [learners](learners.md), one leader and an interval of 60 ms, the three windows of 4 s after a 30 s outage had a p99 of 156 to 189 ms in two runs, against 150 to 163 ms in the four before. With the hostile validators of `game` at 65 ms, the 5 s after the outage
+had 167 to 717 ms in eight runs, and the worst window was elsewhere in five of them. In two traced runs, the votes of the 3 s with the checks reached their quorum in 18 to 42 ms, against 15 to 40 ms before. The slower run had three failed turns in a row.
+
+A backlog still takes 0.45 ms per round and validator, or 0.5 s after that outage, which is all of a core's idle time for 2 s. The pairing is now only a seventh of that. Hashing, decoding and combining the points take over half, and Ed25519 the rest.
+Eight points at a time in vector lanes would save an estimated third, for about 350 lines; that was not built. A CPU without IFMA still takes 1.5 ms for a round.

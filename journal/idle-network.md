@@ -24,6 +24,8 @@ A round of 3 s has nine blocks: the writer's header with the new round, the entr
 | [Learners and staggered checks](learners.md), with which a follower verifies one commit per round instead of three | 0.140 to 0.128 cores, not side by side. `hostile` takes 0.148. |
 | A sealed page omits each vote that the previous block implies | A validator's blocks for 330 heights take 30.7 instead of 42.9 kB. With 14.1 kB of empty batches' shards and the gateway's files, that is 3.7 instead of 4.6 GB a day at 2.95 blocks/s. |
 
+With those and a [cheaper vote](cost-of-a-vote.md), `healthy` took 0.124 against 0.161 cores, and `hostile` 0.128 against 0.163. So the goal for the CPU time is narrowly missed.
+
 A read of a sealed page now hashes its 32 blocks. That was not timed.
 
 ## Not kept

@@ -156,3 +156,6 @@ The mesh still comes before the timers, so nothing moves under the load. Gateway
 
 Configuring each node as soon as it is spawned was tried a third time, since three cores idle for the first 0.1 s. It is now clearly worse: a median of 0.60 s against 0.52 s in twelve pairs on 4 cores, and
 2.07 to 2.71 s against 1.52 to 1.74 s on one. The guess is that the early validators then handle each handshake in a wake-up of its own, and delay the start of the rest.
+
+With the other changes of that time, `hostile` seeds 1 to 5 took 0.39 to 0.54 s against 0.61 to 0.78 s on 4 cores, and 1.54 to 1.68 s against 2.22 to 2.76 s on one. What remains on one core is mostly the
+4,950 connections: the kernel has a fifth of the launch, and the hashes and allocations of Noise about a tenth. The first round's checks take 60 to 110 ms before the first record.

@@ -14,7 +14,7 @@ pub const CLOCK_MARGIN_MS: u64 = 500;
 /// The most rounds by which an on-demand draw may be ahead of the closed round.
 /// On demand a draw closes every round up to its own, so one extreme round would leave none for later draws.
 pub const MAX_ROUND_ADVANCE: u64 = 1 << 20;
-/// 4 to 10 times a round's check, so the checks of all validators take at most a quarter of one core during their window.
+/// 4 to 13 times a round's check, so the checks of all validators take at most a quarter of one core during their window.
 const CHECK_WINDOW_PER_VALIDATOR: Duration = Duration::from_millis(10);
 const MAX_CHECK_WINDOW: Duration = Duration::from_secs(1);
 /// One pairing check covers a list of entries, so this many further ones extend the window as much as the first.
