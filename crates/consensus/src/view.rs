@@ -1,7 +1,8 @@
 //! The choice of the next view.
 //!
 //! A validator stays with an epoch's last leader for some blocks after the commit that ends the epoch, which
-//! keeps that commit's pairing checks out of the change of leader.
+//! keeps that commit's pairing checks out of the change of leader. If the validators leave earlier, they all check at once,
+//! so no other follower can make them leave.
 
 use wildgate_beacon::get_epoch_start;
 use wildgate_types::{ValidatorIndex, View, VoteData};
@@ -26,7 +27,7 @@ pub(crate) fn count_remaining_blocks(context: &Context, vote: &VoteData) -> u64 
 pub(crate) struct ViewTracker {
     /// The leaders of the proven view's epoch, if that is a later one and the chain determines them.
     next_schedule: Option<(View, Schedule)>,
-    /// A peer has moved on, so the validator does not wait for the leader's trailing blocks.
+    /// A producer or the incoming leader has moved on, so the validator does not wait for the leader's trailing blocks.
     is_leader_replaced: bool,
 }
 
@@ -70,8 +71,8 @@ impl ViewTracker {
         self.is_leader_replaced |= self.load_incoming_leader(context, certificates) == Some(validator);
     }
 
-    /// Ends the wait for trailing blocks if a peer is in `view`, and that is the proven one.
-    pub fn record_peer_view(&mut self, context: &Context, certificates: &Certificates, view: View) {
+    /// Ends the wait for trailing blocks if a producer is in `view`, and that is the proven one.
+    pub fn record_producer_view(&mut self, context: &Context, certificates: &Certificates, view: View) {
         self.is_leader_replaced |= context.view < view && view == certificates.get_proven_view();
     }
 

@@ -39,7 +39,6 @@ impl Replica {
             (Peer::Validator(sender), Message::Timeout(Timeout { view, signature, sync_info })) => {
                 if view > self.context.view && self.may_check(sender) {
                     self.handle_sync_info(peer, &sync_info)?;
-                    self.view.record_peer_view(&self.context, &self.certificates, view);
                 }
                 return Ok(Some(ViewMessage::Timeout { sender, view, signature }));
             }
@@ -54,7 +53,7 @@ impl Replica {
                 );
                 if view > self.context.view {
                     self.handle_sync_info(peer, &sync_info)?;
-                    self.view.record_peer_view(&self.context, &self.certificates, view);
+                    self.view.record_producer_view(&self.context, &self.certificates, view);
                 }
                 return Ok(Some(ViewMessage::Probe { producer, probe_id, view }));
             }
@@ -96,12 +95,7 @@ impl Replica {
         match message {
             Message::SyncInfo(_) | Message::Status { .. } | Message::SyncResponse(_)
                 if !self.may_check(sender) => {}
-            Message::SyncInfo(sync_info) => {
-                self.handle_sync_info(sender.into(), &sync_info)?;
-                if sender != self.context.leader {
-                    self.view.record_acting_leader(&self.context, &self.certificates, self.context.index);
-                }
-            }
+            Message::SyncInfo(sync_info) => self.handle_sync_info(sender.into(), &sync_info)?,
             Message::Status { nonce, sync_info, last_voted } => {
                 self.handle_sync_info(sender.into(), &sync_info)?;
                 self.startup.record_status(sender, nonce, last_voted);

@@ -29,7 +29,7 @@ impl Replica {
             _ => None,
         };
         let blocks = proposal.into_iter().chain(self.held.get_proposal()).map(|proposal| &proposal.block);
-        for block in blocks.filter(|block| block.rank.view > self.context.view) {
+        for block in blocks.filter(|block| block.rank.view == self.certificates.get_proven_view()) {
             self.view.record_acting_leader(&self.context, &self.certificates, block.proposer);
         }
         let has_entered_view = self.update_view(source);

@@ -4,7 +4,7 @@ use wildgate_consensus::{Input, ShareCollector};
 use wildgate_simulator::{CheapSigner, Cluster, ClusterConfig, DiskFault};
 use wildgate_types::{
     Behavior, Epoch, Height, Message, Peer, QuorumCertificate, Rank, ShareSigner, SyncInfo, SyncResponse,
-    View,
+    Timeout, ValidatorIndex, View,
 };
 
 use crate::support::*;
@@ -31,6 +31,48 @@ fn leader_finishes_its_turn_four_blocks_after_its_epoch() {
         cluster.list_committed_blocks().take(28).map(|block| block.rank.view.epoch.0).collect();
     assert_eq!(epochs, [&[0; 12][..], &[1; 8], &[2; 8]].concat());
     assert_eq!(cluster.build_statistics().view_changes, 0);
+}
+
+/// The blocks of the first turn, while the next epoch's leader and another follower send each validator the result of
+/// `build_message` for their index.
+fn count_first_turn_blocks(build_message: impl Fn(&Cluster, ValidatorIndex) -> Option<Message>) -> usize {
+    const EPOCH_LENGTH: u32 = 16;
+    let (mut cluster, next_view) = (start_cluster(1, 19, EPOCH_LENGTH), View::new(Epoch(1), 0));
+    cluster.set_batch_interval(Some(cluster.get_config().tuning.block_interval / 10));
+    wait_for_height(&mut cluster, EPOCH_LENGTH.into());
+    let outgoing = get_leader(&cluster);
+    let incoming = get_replica(&cluster, outgoing.to_usize()).get_chain().compute_leader(next_view).unwrap();
+    let validators: Vec<_> = cluster.get_committee().list_validators().collect();
+    let follower = *validators.iter().find(|index| ![outgoing, incoming].contains(index)).unwrap();
+    while !cluster.get_leaders().contains_key(&next_view) {
+        for sender in [incoming, follower] {
+            let Some(message) = build_message(&cluster, sender) else { continue };
+            let recipients = validators.iter().filter(|&&index| index != sender);
+            let recipients: Vec<_> = recipients.copied().map(Peer::Validator).collect();
+            cluster.send_message(sender.to_usize(), &recipients, message);
+        }
+        cluster.run_for(cluster.get_config().tuning.block_interval / 2);
+    }
+    wait_for_height(&mut cluster, (2 * EPOCH_LENGTH).into());
+    cluster.list_committed_blocks().take_while(|block| block.rank.view < next_view).count()
+}
+
+#[test]
+fn sync_info_timeouts_and_proposals_for_other_views_do_not_end_the_trailing_blocks() {
+    let build_sync_info =
+        |cluster: &Cluster| get_replica(cluster, get_leader(cluster).to_usize()).build_sync_info();
+    let block_counts = [
+        count_first_turn_blocks(|cluster, _| Some(Message::SyncInfo(build_sync_info(cluster)))),
+        count_first_turn_blocks(|cluster, _| {
+            let (view, sync_info) = (View::new(Epoch(1), 0), build_sync_info(cluster));
+            Some(Message::Timeout(Timeout { view, signature: Default::default(), sync_info }))
+        }),
+        count_first_turn_blocks(|cluster, sender| {
+            let rank = Rank { view: View::new(Epoch(u64::MAX), 0), step: 1 };
+            Some(sign_proposal(cluster, build_block(cluster, sender, rank)))
+        }),
+    ];
+    assert_eq!(block_counts, [count_first_turn_blocks(|_, _| None); 3]);
 }
 
 #[test]
