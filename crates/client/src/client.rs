@@ -107,7 +107,7 @@ impl Client {
             takes_lease,
             commit_times: clock_file.as_ref().map_or(Vec::new(), ClockFile::list_commit_times),
         };
-        let producer = Producer::new(config, light_client, clock.read_time());
+        let mut producer = Producer::new(config, light_client, clock.read_time());
         let (status_sender, status) = watch::channel(producer.get_status());
         let (lease_sender, lease) = watch::channel(producer.get_status().lease);
         let (rounds, round_receiver) = mpsc::channel(MAX_QUEUED_ROUND_COUNT);
@@ -121,6 +121,7 @@ impl Client {
             let mut layer =
                 RelayLayer::new(RelayConfig { committee, identity, block_interval, secrets, seed });
             layer.load_secrets();
+            producer.set_turn_start_delay(layer.get_turn_start_delay());
             layer
         });
         let driver = ClientDriver {

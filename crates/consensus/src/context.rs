@@ -38,6 +38,13 @@ impl Context {
         self.leader == self.index
     }
 
+    /// Whether this validator is among the one in `slow_path_factor²` that apply a rule for speed toward `recipient`.
+    /// All validators may have the same reason to, and one message suffices.
+    pub fn is_sampled_for(&self, recipient: ValidatorIndex) -> bool {
+        let offset = u64::from(recipient.0) + self.view.epoch.0 + u64::from(self.view.attempt);
+        (u64::from(self.index.0) + offset).is_multiple_of(self.slow_path_factor.pow(2).into())
+    }
+
     pub fn is_current_or_next_leader(&self, validator: ValidatorIndex) -> bool {
         validator == self.leader
             || validator == self.schedule.get_leader(self.view.get_next_attempt().attempt)

@@ -36,10 +36,11 @@ pub(crate) fn compute_slow_path_factor(tuning: &Tuning, validator_count: usize) 
     if tuning.has_relays { validator_count.div_ceil(MAX_SLOW_PATH_MESSAGE_COUNT) as u32 } else { 1 }
 }
 
-/// A validator that needs this whole time to send its status requests never reads the replies.
+/// A validator that needs this whole time to send its status requests never reads the replies. After a restart of all,
+/// each also answers as many, and repeats that come sooner add to those queues.
 pub(crate) fn compute_status_resend_interval(validator_count: usize) -> Duration {
     const MIN_INTERVAL: Duration = Duration::from_millis(400);
-    const TIME_PER_REQUEST: Duration = Duration::from_millis(2);
+    const TIME_PER_REQUEST: Duration = Duration::from_millis(4);
     MIN_INTERVAL.max(TIME_PER_REQUEST * validator_count as u32)
 }
 

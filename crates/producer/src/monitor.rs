@@ -75,6 +75,8 @@ pub(crate) struct LeaderMonitor {
     pub spacing: Duration,
     /// To a quorum, on the wire.
     round_trip: Duration,
+    /// See `Producer::set_turn_start_delay`.
+    pub turn_start_delay: Duration,
     prober: Prober,
     congestion: Congestion,
     pub transfer: TransferTimer,
@@ -104,6 +106,7 @@ impl LeaderMonitor {
         Self {
             base_timeout: BaseTimeout::new(block_interval),
             spacing,
+            turn_start_delay: Duration::ZERO,
             round_trip: Duration::ZERO,
             prober: Prober::new(&committee),
             congestion: Congestion::default(),
@@ -250,7 +253,9 @@ impl LeaderMonitor {
             self.congestion.compute_allowance(self.base_timeout.get_minimum(), self.get_block_interval());
         let mut deadline = CommitDeadline::new(
             view,
-            (now + allowance).max(delivery_time + self.compute_slow_start_time()) + self.spacing,
+            (now + allowance).max(delivery_time + self.compute_slow_start_time())
+                + self.spacing
+                + self.turn_start_delay,
             self.congestion.compute_round_timeout(self.base_timeout.get_minimum()),
         );
         deadline.set_round_trip(self.round_trip);

@@ -268,6 +268,11 @@ impl<Reply> Producer<Reply> {
         self.monitor.set_round_trip(round_trip);
     }
 
+    /// Starts each later turn's deadlines `delay` after the turn, for work of a new leader that probes do not measure.
+    pub fn set_turn_start_delay(&mut self, delay: Duration) {
+        self.monitor.turn_start_delay = delay;
+    }
+
     pub fn handle_connected(&mut self, now: Now, validator: ValidatorIndex) {
         self.poller.end_absence(now.elapsed, validator, self.get_height());
         self.poller.set_connected(validator, true);

@@ -13,8 +13,10 @@ use crate::cipher::{Binding, Cipher};
 use crate::routes::Routes;
 use crate::topic::Topic;
 
+/// The variants of `Attempt`.
+pub(crate) const RETRY_COUNT: f64 = 2.0;
 /// In block intervals: the bounds of the retry timeout, without the network's part.
-const MIN_RETRY_FACTOR: f64 = 0.5;
+pub(crate) const MIN_RETRY_FACTOR: f64 = 0.5;
 const MAX_RETRY_FACTOR: f64 = 2.0;
 /// Between those bounds, the retry timeout is this multiple of the time in which a third of the members have replied.
 /// The honest members of honest relays are more than that, so hostile validators seldom can lengthen it.

@@ -10,6 +10,7 @@ use wildgate_types::{
     Committee, EncryptedReply, Message, MessageId, Peer, RelayMessage, SignerSet, ValidatorIndex,
 };
 
+use crate::broadcast::{MIN_RETRY_FACTOR, RETRY_COUNT};
 use crate::cipher::{Cipher, SecretSource};
 use crate::forwarder::{Bundle, Forwarder};
 use crate::member::{EntryOutcome, Member, RoutedReply};
@@ -87,6 +88,11 @@ impl RelayLayer {
     /// The network's round trip time, without any processing.
     pub fn set_round_trip(&mut self, round_trip: Duration) {
         self.origin.round_trip = round_trip;
+    }
+
+    /// What a leader's first blocks may lose to the retries that find it working relays. A producer allows for it.
+    pub fn get_turn_start_delay(&self) -> Duration {
+        self.origin.block_interval.mul_f64(RETRY_COUNT * MIN_RETRY_FACTOR)
     }
 
     /// Derives the secrets that this node's first broadcast would otherwise wait for.

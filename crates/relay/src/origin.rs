@@ -20,7 +20,7 @@ use crate::topic::{Topic, ViewState};
 pub(crate) struct Origin {
     committee: Arc<Committee>,
     identity: Peer,
-    block_interval: Duration,
+    pub block_interval: Duration,
     pub round_trip: Duration,
     generator: ChaCha8Rng,
     routes: Option<Routes>,

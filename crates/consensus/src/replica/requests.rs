@@ -45,7 +45,9 @@ impl Replica {
     }
 
     pub(super) fn reply_with_sync_info(&mut self, recipient: ValidatorIndex) {
-        if self.budgets.reserve_reply(self.context.now, Peer::Validator(recipient)) {
+        if self.context.is_sampled_for(recipient)
+            && self.budgets.reserve_reply(self.context.now, Peer::Validator(recipient))
+        {
             self.effects.send_message([recipient], Message::SyncInfo(self.build_sync_info()));
         }
     }

@@ -141,7 +141,10 @@ impl Replica {
         self.publisher.request_report();
         self.effects.report_event(Event::EnteredView { view, leader });
         // Any other validator may have hidden the sync info from the leader. A producer has sent it there first.
-        if !matches!(source, Some(Peer::Producer(_))) && source != Some(leader.into()) {
+        if !matches!(source, Some(Peer::Producer(_)))
+            && source != Some(leader.into())
+            && self.context.is_sampled_for(leader)
+        {
             // A timeout certificate can contain a share that was signed in this step.
             self.effects.send_after_fsync([leader], Volatile::new(Message::SyncInfo(self.build_sync_info())));
         }

@@ -28,7 +28,7 @@ fn validator_stops_waiting_for_a_certificate_that_its_peers_have_lost() {
 
 #[test]
 fn status_requests_to_a_large_committee_are_repeated_less_often() {
-    for (validator_count, expected_count) in [(100, 8), (500, 4)] {
+    for (validator_count, expected_count) in [(100, 8), (500, 2)] {
         let mut fixture = Fixture::new(Setup { is_first_start: false, ..Setup::new(validator_count, 3) });
         fixture.run_for(3 * SECOND + SECOND / 10);
         assert_eq!(fixture.list_sent("status_request").len(), expected_count, "{validator_count} validators");

@@ -29,6 +29,11 @@ impl Cluster {
             seed: self.generator.random(),
         });
         layer.set_round_trip(self.config.round_trip.unwrap_or_default());
+        if let Peer::Producer(id) = identity
+            && let Some(running) = &mut self.producers[id.to_usize()].running
+        {
+            running.producer.set_turn_start_delay(layer.get_turn_start_delay());
+        }
         self.relay_layers.insert(endpoint, layer);
     }
 

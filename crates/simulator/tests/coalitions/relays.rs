@@ -1,14 +1,14 @@
 //! Networks whose broadcasts go through relays.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use rayon::prelude::*;
 use strum::VariantArray;
-use wildgate_simulator::{Cluster, ClusterConfig};
-use wildgate_types::{Behavior, Message, Peer, compute_fault_limit};
+use wildgate_simulator::{Cluster, ClusterConfig, CostTable, MachineConfig, Operation};
+use wildgate_types::{Behavior, Message, Peer, RelayMessage, ValidatorIndex, compute_fault_limit};
 
 use crate::measurement::*;
 use crate::support::*;
@@ -96,4 +96,72 @@ fn the_slow_path_of_500_validators_replaces_a_leader_with_125_messages_a_second(
     assert!((200..=300).contains(&message_count), "{message_count} messages in 2 s");
     wait_for_height(&mut cluster, 2);
     assert!(cluster.get_time() < 12 * SECOND, "{:?}", cluster.get_time());
+}
+
+/// Eight validators share a core, and a message costs what it does between small virtual machines.
+#[test]
+fn a_restart_of_all_validators_on_small_machines_repeats_few_status_requests() {
+    let validator_count = 500;
+    let mut costs = CostTable::default();
+    costs.set_cost(Operation::Message, Duration::from_micros(70));
+    let machine = MachineConfig {
+        core_count: validator_count / 8,
+        busy_neighbor_count: 0,
+        disk_operations_per_s: None,
+        costs,
+    };
+    let mut config = ClusterConfig { machine: Some(machine), ..build_relay_config(1, validator_count) };
+    config.tuning.block_interval = Duration::from_millis(150);
+    let mut cluster = Cluster::new(config);
+    wait_for_height(&mut cluster, 4);
+    cut_power(&mut cluster, 0..validator_count);
+    let request_count = Rc::new(Cell::new(0));
+    let shared_count = request_count.clone();
+    cluster.set_filter(move |_, _, message| {
+        shared_count.update(|count| count + usize::from(matches!(message, Message::StatusRequest { .. })));
+        true
+    });
+    (0..validator_count).for_each(|endpoint| cluster.restart_validator(endpoint));
+    let (start_time, height) = (cluster.get_time(), cluster.get_committed_height().0);
+    wait_for_height(&mut cluster, height + 4);
+    let description = format!("{} requests in {:?}", request_count.get(), cluster.get_time() - start_time);
+    assert!(request_count.get() < validator_count.pow(2) * 3 / 2, "{description}");
+}
+
+#[test]
+fn a_sample_of_500_validators_sends_sync_info_to_a_new_leader_and_to_a_validator_in_an_earlier_view() {
+    let mut cluster = start_coalition(build_relay_config(1, 500), 1, &[Behavior::TimeoutFlood]);
+    let counts = Rc::<RefCell<BTreeMap<Peer, usize>>>::default();
+    let shared_counts = counts.clone();
+    cluster.set_filter(move |_, recipient, message| {
+        *shared_counts.borrow_mut().entry(recipient).or_default() +=
+            usize::from(matches!(message, Message::SyncInfo(_)));
+        true
+    });
+    wait_until(&mut cluster, |cluster| cluster.get_leaders().len() > 6);
+    let mut counts = counts.take();
+    let flooder_count = counts.remove(&Peer::Validator(ValidatorIndex(0))).unwrap();
+    let max_count = counts.into_values().max().unwrap();
+    assert!(
+        flooder_count <= 6 * 50 && max_count <= 50,
+        "{flooder_count} for validator 0, and {max_count} for another"
+    );
+}
+
+#[test]
+fn a_leader_whose_first_two_attempts_are_lost_keeps_its_turn() {
+    let mut cluster = Cluster::new(build_relay_config(1, 100));
+    let mut first_ids = BTreeMap::new();
+    // Six groups lose each leader's first proposal. A direct attempt has one member.
+    cluster.set_filter(move |sender, _, message| match (sender, message) {
+        (Peer::Validator(_), Message::Relay(RelayMessage::Bundle { id, suffixes, .. }))
+            if suffixes.len() > 1 =>
+        {
+            let first_id = *first_ids.entry(sender).or_insert(*id);
+            first_id != *id || suffixes.iter().all(|(member, _)| member.0 % 10 < 4)
+        }
+        _ => true,
+    });
+    wait_for_height(&mut cluster, 80);
+    assert!(cluster.get_leaders().keys().all(|view| view.attempt == 0), "{:?}", cluster.get_leaders());
 }
