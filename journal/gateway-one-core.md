@@ -24,7 +24,7 @@ The plain write path was already flat: no function had more than 0.02 cores. The
 
 | Change | By itself | Kept |
 |---|---|---|
-| SHA-256 of 16 shards or tree nodes at once with AVX-512 | Per record in batches of 520: the seal from 1,440 to 1,200 ns, and the leader's shards from 535 to 340. An [earlier attempt](gateway-game-load.md) was on records, whose lengths differ. | Yes |
+| SHA-256 of 16 shards or tree nodes at once with AVX-512 | Per record in batches of 520: the seal from 1,440 to 1,200 ns, and the leader's shards from 535 to 340. An [earlier attempt](gateway-game-load.md) was on records, whose lengths differ. Without AVX-512 nothing changes: 572, 581 against 564, 592 ns for the leader. | Yes |
 | zstd with a hash table of 2^12 entries | The seal from 1,240 to 1,170 ns. The ratio is the same on three kinds of records. | Yes |
 | zstd at level -3 with compressed literals | About 15% faster, and 4 to 10% more bytes, each of which becomes four on the validators | No |
 | UTF-8 validation with `simdutf8` | Under 50 ns, and only for text that is not ASCII | Yes |
