@@ -103,3 +103,17 @@ Nine of 14 are within 30%. The two large misses are not explained. The real runs
 
 A seed of 60 s takes about 7 s of one core, a fifth of it in SHA-256 of blocks and shards. A quarter of the random
 `chaos` seeds now run on a drawn machine, so that rules which depend on measured delays meet crashes and partitions too.
+
+## The second calibration
+
+With learners and the cheaper vote, the model took 37 ms per block on 4 cores and 55 ms on one, where real runs of `hostile` and `game` took 22 and 25 ms. It called one core overloaded at an interval
+that real processes ran with a third of the core idle. The new values come from the CPU times in the [timing log](where-the-time-goes.md) of two runs with 177,000 votes.
+
+| Operation | Before; now (µs) | Measurement |
+|---|---|---|
+| Wakeup, fsync, signature | 60, 100, 35; 25, 40, 30 | A whole vote has a median of 166 to 169 µs, with its log line. The model's sum is now 155 instead of 255. The split is a guess. |
+| Input, message | 20, 20; unchanged | A broadcast to 71 takes 1.3 to 1.7 ms, and a status reply 30 to 70 µs. So floods cost what they did, apart from the wakeup. |
+| Pairing check, further claim | 350, 100; **450, 150** | The leader's step that forms a certificate takes 0.84 ms, and a vote with a combined check 0.65 ms. The old values were those of a warm cache. |
+
+The model also had no priority for the leader, and gave followers nice 5 instead of 14. At a base timeout of 20 ms, the probes of five producers then kept the leader from sending a commit's report for 20 ms,
+and 20 of 36 honest leaders were deposed. With the product's weights, 0 of 17 are.

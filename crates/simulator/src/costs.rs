@@ -45,16 +45,16 @@ pub enum Operation {
 impl Operation {
     fn get_default_cost(self) -> Duration {
         Duration::from_micros(match self {
-            Self::Signature => 35,
-            Self::Pairing => 350,
-            Self::FurtherClaim => 100,
-            Self::BeaconPairing => 1_250,
+            Self::Signature => 30,
+            Self::Pairing => 450,
+            Self::FurtherClaim => 150,
+            Self::BeaconPairing => 600,
             Self::FurtherRound => 300,
             Self::BeaconSignature => 250,
             Self::Aggregation => 3,
             Self::Ed25519Check => 60,
-            Self::Sync => 100,
-            Self::Wakeup => 60,
+            Self::Sync => 40,
+            Self::Wakeup => 25,
             Self::Input => 20,
             Self::Message => 20,
             Self::MessageKibibyte => 2,

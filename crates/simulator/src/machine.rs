@@ -14,8 +14,8 @@ use crate::{CostTable, Operation};
 const TIME_SLICE: Duration = Duration::from_millis(3);
 /// Linux's scheduling weight for the nice value 0.
 pub(crate) const DEFAULT_WEIGHT: u32 = 1_024;
-/// The weight for the nice value 5, at which validators run.
-pub(crate) const VALIDATOR_WEIGHT: u32 = 335;
+/// The weight for the nice value 14, at which validators run while they do not lead.
+pub(crate) const FOLLOWER_WEIGHT: u32 = 45;
 /// Marks a thread with Linux's idle policy, which gets a core only while no other wants one.
 pub(crate) const IDLE_WEIGHT: u32 = 3;
 /// Stands for the preemption of such a thread.
@@ -121,6 +121,10 @@ impl<ThreadEffect> Machine<ThreadEffect> {
 
     pub fn get_cpu_time(&self, index: ThreadIndex) -> Duration {
         self.threads[index].cpu_time
+    }
+
+    pub fn set_weight(&mut self, index: ThreadIndex, weight: u32) {
+        self.threads[index].weight = weight;
     }
 
     pub fn push_step(&mut self, index: ThreadIndex, step: Step<ThreadEffect>) {

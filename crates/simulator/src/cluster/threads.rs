@@ -15,7 +15,7 @@ use wildgate_producer::SealedWrites;
 use wildgate_types::{BeaconEntry, Message, Peer};
 
 use super::Cluster;
-use crate::machine::{Action, DEFAULT_WEIGHT, IDLE_WEIGHT, Machine, Step, ThreadIndex, VALIDATOR_WEIGHT};
+use crate::machine::{Action, DEFAULT_WEIGHT, FOLLOWER_WEIGHT, IDLE_WEIGHT, Machine, Step, ThreadIndex};
 use crate::network::ScheduledEvent;
 use crate::{MachineConfig, Operation, ProcessIndex};
 
@@ -60,7 +60,7 @@ pub(super) struct Inbox {
 
 pub(super) fn create_machine(config: MachineConfig, identities: &[Peer]) -> Machine<ThreadEffect> {
     let get_weight =
-        |peer: &Peer| if matches!(peer, Peer::Validator(_)) { VALIDATOR_WEIGHT } else { DEFAULT_WEIGHT };
+        |peer: &Peer| if matches!(peer, Peer::Validator(_)) { FOLLOWER_WEIGHT } else { DEFAULT_WEIGHT };
     let producers = identities.iter().filter(|peer| matches!(peer, Peer::Producer(_)));
     let weights = identities.iter().map(get_weight).chain(producers.flat_map(|_| [DEFAULT_WEIGHT; 2]));
     let validators = identities.iter().filter(|peer| matches!(peer, Peer::Validator(_)));
@@ -74,6 +74,12 @@ impl Cluster {
 
     pub(super) fn get_sealing_thread(&self, producer_index: usize) -> ThreadIndex {
         self.get_http_thread(producer_index) + 1
+    }
+
+    pub(super) fn set_validator_priority(&mut self, endpoint: ProcessIndex, is_leader: bool) {
+        if let Some(machine) = &mut self.machine {
+            machine.set_weight(endpoint, if is_leader { DEFAULT_WEIGHT } else { FOLLOWER_WEIGHT });
+        }
     }
 
     pub(super) fn get_check_thread(&self, endpoint: ProcessIndex) -> ThreadIndex {

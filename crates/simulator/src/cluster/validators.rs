@@ -132,6 +132,8 @@ impl Cluster {
             let deadline = participant.get_next_deadline();
             return self.set_timer(endpoint, deadline);
         }
+        let is_leader = participant.get_leader() == process.index;
+        self.set_validator_priority(endpoint, is_leader);
         let is_bundle = matches!(input, Input::Message(_, Message::ProposalBundle(_)));
         let (output, deadline) = self.charge_handler(endpoint, |cluster| {
             let ValidatorProcess { participant, disk, .. } = &mut cluster.validators[endpoint];
