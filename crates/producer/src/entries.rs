@@ -152,6 +152,8 @@ impl EntryQueue {
     ) -> Option<Message> {
         let has_commit =
             std::mem::replace(&mut self.polled_height, ledger.get_height()) < ledger.get_height();
+        // Without a quorum no block can carry an entry, so the other validators are spared its check.
+        self.previews.is_unanswered &= !has_commit;
         let has_new_entry = self.build_entries(now, ledger, draw_rounds, overdue_round, has_commit);
         if self.policy.is_draw_urgent() {
             self.release_catch_up_entries(draw_rounds, overdue_round);
@@ -163,6 +165,7 @@ impl EntryQueue {
         // While no header leaves, further entries would all fall into one block.
         if is_collecting
             || self.previews.get_end_time().is_some()
+            || self.previews.is_unanswered
             || self.count_ready_entries() > MAX_BATCH_BEACON_ENTRY_COUNT
         {
             return None;

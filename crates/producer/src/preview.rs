@@ -53,6 +53,8 @@ pub(crate) struct PreviewPacer {
     spread_factor: Option<f64>,
     last_end_time: Duration,
     short_timeouts: TokenBucket,
+    /// Neither a quorum's replies nor a commit has followed the start of the last preview.
+    pub is_unanswered: bool,
 }
 
 impl PreviewPacer {
@@ -63,6 +65,7 @@ impl PreviewPacer {
             spread_factor: None,
             last_end_time: Duration::ZERO,
             short_timeouts: TokenBucket::FULL,
+            is_unanswered: false,
         }
     }
 
@@ -81,6 +84,7 @@ impl PreviewPacer {
         let spread = window.mul_f64(factor).min(timeout.mul_f64(CHECK_SPREAD_FRACTION));
         let [spread_ms, timeout_ms] = [spread, timeout].map(|duration| duration.as_millis() as u32);
         let message = Message::EntryPreview { entries, spread_ms, timeout_ms };
+        self.is_unanswered = true;
         self.preview = Some(Preview {
             message: message.clone(),
             round,
@@ -110,7 +114,7 @@ impl PreviewPacer {
         preview.check_durations.insert(sender, elapsed.saturating_sub(offset));
         let reply_count = preview.check_durations.len();
         if reply_count == self.committee.get_quorum() {
-            preview.quorum_duration = Some(elapsed);
+            (preview.quorum_duration, self.is_unanswered) = (Some(elapsed), false);
             // Most validators of a quorum are honest, so the median lies between the durations of two honest ones.
             let mut durations: Vec<_> = preview.check_durations.values().copied().collect();
             let median = *durations.select_nth_unstable(reply_count / 2).1;
