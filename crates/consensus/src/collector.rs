@@ -141,14 +141,30 @@ impl ShareCollector {
         if let [(signer, _)] = shares {
             return self.invalid_signers.push(*signer);
         }
-        let (left, right) = shares.split_at(shares.len() / 2);
+        let (left, mut right) = shares.split_at(shares.len() / 2);
         if !self.accept_group(committee, left) {
             self.bisect_invalid_group(committee, left);
-            if self.accept_group(committee, right) {
+            // Invalid shares need no fsync, so they arrive in runs, in which a bisection takes two checks per share.
+            if matches!(left, [.., (first, _), (second, _)] if self.invalid_signers.ends_with(&[*first, *second]))
+            {
+                right = self.search_invalid_prefix(committee, right);
+            }
+            if right.is_empty() || self.accept_group(committee, right) {
                 return;
             }
         }
         self.bisect_invalid_group(committee, right);
+    }
+
+    /// Checks `shares` one by one up to the first valid one, and returns the rest.
+    fn search_invalid_prefix<'a>(&mut self, committee: &Committee, shares: &'a [Share]) -> &'a [Share] {
+        for (index, &share) in shares.iter().enumerate() {
+            if self.accept_group(committee, &[share]) {
+                return &shares[index + 1..];
+            }
+            self.invalid_signers.push(share.0);
+        }
+        &[]
     }
 }
 
