@@ -13,6 +13,12 @@ pub const MIN_BASE_TIMEOUT: Duration = Duration::from_millis(20);
 const FREE_PROBE_FACTOR: f64 = 0.5;
 /// The base timeout exceeds its minimum by this multiple of a probe's further time.
 const PROBE_FACTOR: f64 = 3.0;
+/// Above this much, that time counts half up to `BaseTimeout::max_burst_time`, without the round trip. Under a lasting
+/// load, the allowance makes up for the rest.
+const MIN_BURST_TIME: Duration = Duration::from_millis(10);
+/// What hostile validators can add to a probe on shared cores, with messages that the rate limits admit.
+const BURST_TIME_PER_VALIDATOR: Duration = Duration::from_micros(1_500);
+const MAX_BURST_TIME: Duration = Duration::from_millis(150);
 /// A machine that was busy twice will be busy again, so the two longest probe times decay with this half-life.
 const PEAK_HALF_LIFE: Duration = Duration::from_secs(2);
 /// They also decay by this factor with each commit that is on time at the least base timeout, which shows a quiet machine.
@@ -43,6 +49,9 @@ const DECAY_PER_COMMIT: f64 = 0.9;
 #[derive(Default)]
 pub(crate) struct BaseTimeout {
     minimum: Duration,
+    /// To a quorum, on the wire.
+    pub round_trip: Duration,
+    max_burst_time: Duration,
     latest_probe: Duration,
     /// The longest first, as of `peak_time`. Only the second counts, so a single pause leaves no trace.
     peak_probes: [Duration; 2],
@@ -67,8 +76,9 @@ pub(crate) struct BaseTimeout {
 
 impl BaseTimeout {
     /// `block_interval` is the configured one.
-    pub fn new(block_interval: Duration) -> Self {
-        Self { minimum: block_interval.max(MIN_BASE_TIMEOUT), ..Self::default() }
+    pub fn new(block_interval: Duration, validator_count: usize) -> Self {
+        let max_burst_time = MAX_BURST_TIME.min(BURST_TIME_PER_VALIDATOR * validator_count as u32);
+        Self { minimum: block_interval.max(MIN_BASE_TIMEOUT), max_burst_time, ..Self::default() }
     }
 
     pub fn get_minimum(&self) -> Duration {
@@ -95,8 +105,10 @@ impl BaseTimeout {
     }
 
     fn convert_probe_time(&self, probe_time: Duration) -> Duration {
-        self.minimum
-            + probe_time.saturating_sub(self.minimum.mul_f64(FREE_PROBE_FACTOR)).mul_f64(PROBE_FACTOR)
+        let excess = probe_time.saturating_sub(self.minimum.mul_f64(FREE_PROBE_FACTOR));
+        let discounted =
+            excess.saturating_sub(self.round_trip).min(self.max_burst_time).saturating_sub(MIN_BURST_TIME);
+        self.minimum + (excess - discounted / 2).mul_f64(PROBE_FACTOR)
     }
 
     pub fn get_value(&self) -> Duration {

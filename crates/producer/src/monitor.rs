@@ -104,7 +104,7 @@ pub(crate) struct LeaderMonitor {
 impl LeaderMonitor {
     pub fn new(committee: Arc<Committee>, block_interval: Duration, spacing: Duration) -> Self {
         Self {
-            base_timeout: BaseTimeout::new(block_interval),
+            base_timeout: BaseTimeout::new(block_interval, committee.get_validator_count()),
             spacing,
             turn_start_delay: Duration::ZERO,
             round_trip: Duration::ZERO,
@@ -181,7 +181,7 @@ impl LeaderMonitor {
     }
 
     pub fn set_round_trip(&mut self, round_trip: Duration) {
-        self.round_trip = round_trip;
+        (self.round_trip, self.base_timeout.round_trip) = (round_trip, round_trip);
         if let Some(turn) = &mut self.turn {
             turn.deadline.set_round_trip(round_trip);
         }

@@ -24,11 +24,13 @@ impl Tuning {
     /// The defaults for a machine on which `validator_count` validators share `core_count` cores.
     pub fn new(validator_count: usize, core_count: usize) -> Self {
         const BLOCK_CPU_PER_VALIDATOR: Duration = Duration::from_micros(330);
-        // The rest is for changes of leader, the gateway and the app under test.
-        const CORE_SHARE: f64 = 0.275;
-        const MIN_BLOCK_INTERVAL: Duration = Duration::from_millis(30);
+        // The rest is for changes of leader, slower cores and the app under test. See `journal/block-interval.md`.
+        const CORE_SHARE: f64 = 0.59;
+        const GATEWAY_CORES: f64 = 0.19;
+        const MIN_BLOCK_INTERVAL: Duration = Duration::from_millis(20);
         // A large machine usually runs several networks, so each takes no more cores than it would on a small one.
-        let core_budget = CORE_SHARE * core_count.min(4 * validator_count.div_ceil(100)) as f64;
+        let core_budget =
+            CORE_SHARE * core_count.clamp(1, 4 * validator_count.div_ceil(100).max(1)) as f64 - GATEWAY_CORES;
         let block_interval = BLOCK_CPU_PER_VALIDATOR.mul_f64(validator_count as f64 / core_budget);
         Self {
             block_interval: block_interval

@@ -172,11 +172,10 @@ impl Coalition {
         Message::SyncInfo(build_sync_info(self.cluster.get_committee(), certificate))
     }
 
+    /// Its view is too distant to end before a postponed check, so each recipient must verify it.
     pub fn build_forgery(&self) -> Message {
-        self.build_certificate_message(forge_certificate(
-            self.cluster.get_committee(),
-            get_turn(&self.cluster).0,
-        ))
+        let view = View::new(Epoch(get_turn(&self.cluster).0.epoch.0 + 100), 0);
+        self.build_certificate_message(forge_certificate(self.cluster.get_committee(), view))
     }
 
     /// The honest validators in the order of their next turns.

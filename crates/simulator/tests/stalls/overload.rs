@@ -214,7 +214,11 @@ fn check_bursts_before_leaders_stop(seed: u64, attack: &str, send_bursts: impl F
             send_bursts(&mut coalition);
         }
     }
-    assert!(coalition.get_max_base_timeout() > SECOND / 8, "seed {seed}: no probe was slow");
+    let base_timeout = coalition.get_max_base_timeout();
+    assert!(
+        base_timeout > coalition.cluster.get_config().tuning.block_interval * 25 / 6,
+        "seed {seed}: no probe was slow; the base timeout reached {base_timeout:?}"
+    );
     coalition.assert_service(attack, BOUNDS);
 }
 

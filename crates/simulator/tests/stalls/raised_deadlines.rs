@@ -206,7 +206,7 @@ fn check_forgeries_behind_probes(seed: u64, forger_count: usize) {
         1
     });
     let rejected_count = coalition.cluster.build_statistics().rejected_messages as usize;
-    assert!(rejected_count >= HOSTILE_COUNT * list_honest().len() * 9 / 10, "seed {seed}: {rejected_count}");
+    assert!(rejected_count >= forger_count * list_honest().len(), "seed {seed}: {rejected_count}");
     // Checks of all forgeries on arrival raise it to over 300 ms.
     let base_timeout = coalition.get_max_base_timeout();
     assert!(base_timeout < 200 * MILLISECOND, "seed {seed}: {base_timeout:?}");

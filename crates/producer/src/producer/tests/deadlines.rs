@@ -155,7 +155,7 @@ fn first_batch_after_a_certificate_has_two_base_timeouts() {
 
 #[test]
 fn one_slow_probe_leaves_no_trace_and_two_raise_the_base_timeout_for_seconds() {
-    let mut base_timeout = crate::base_timeout::BaseTimeout::new(INTERVAL);
+    let mut base_timeout = crate::base_timeout::BaseTimeout::new(INTERVAL, 4);
     let values =
         [(0, INTERVAL), (0, INTERVAL), (1, PROMPT_REPLY), (9, PROMPT_REPLY)].map(|(second, duration)| {
             base_timeout.record_probe(Duration::from_secs(second), duration, false);
@@ -186,7 +186,7 @@ fn slow_probes_count_only_until_commits_show_a_quiet_machine() {
 #[test]
 fn base_timeout_does_not_follow_a_block_interval_below_20_ms() {
     let values = [5, 20, 30].map(|interval_ms| {
-        let mut base_timeout = crate::base_timeout::BaseTimeout::new(Duration::from_millis(interval_ms));
+        let mut base_timeout = crate::base_timeout::BaseTimeout::new(Duration::from_millis(interval_ms), 4);
         base_timeout.record_probe(Duration::ZERO, Duration::from_millis(10), false);
         base_timeout.get_value().as_millis()
     });
@@ -196,7 +196,7 @@ fn base_timeout_does_not_follow_a_block_interval_below_20_ms() {
 #[test]
 fn commit_keeps_as_much_of_a_slow_probe_as_an_open_one_has_taken() {
     let values = [Duration::ZERO, 2 * INTERVAL, 20 * INTERVAL].map(|open_probe_age| {
-        let mut base_timeout = crate::base_timeout::BaseTimeout::new(INTERVAL);
+        let mut base_timeout = crate::base_timeout::BaseTimeout::new(INTERVAL, 4);
         base_timeout.record_probe(Duration::ZERO, 10 * INTERVAL, false);
         base_timeout.record_commit(true, open_probe_age);
         base_timeout.get_value().as_millis()
@@ -514,7 +514,7 @@ fn turn_starts_after_the_slow_start_that_its_time_as_standby_has_not_covered() {
 #[test]
 fn round_trip_lengthens_the_base_timeout_but_not_the_slack() {
     let slacks = [Duration::ZERO, INTERVAL].map(|round_trip| {
-        let mut base_timeout = crate::base_timeout::BaseTimeout::new(INTERVAL);
+        let mut base_timeout = crate::base_timeout::BaseTimeout::new(INTERVAL, 4);
         base_timeout.record_probe(Duration::ZERO, INTERVAL, false);
         let (value, mut deadline) = (base_timeout.get_value(), create_deadline());
         let batch = crate::PendingBatch { start_time: Duration::ZERO, backlog_bytes: 0 };
@@ -610,4 +610,17 @@ fn foreign_backlog_extends_the_deadline_only_if_more_than_f_validators_report_it
         fixture.get_attempt()
     });
     assert_eq!(attempts, [1, 0]);
+}
+
+#[test]
+fn probe_time_that_a_burst_of_messages_explains_counts_half() {
+    let measure_ms = |(validator_count, round_trip_ms, probe_ms)| {
+        let mut base_timeout =
+            crate::base_timeout::BaseTimeout::new(Duration::from_millis(20), validator_count);
+        base_timeout.round_trip = Duration::from_millis(round_trip_ms);
+        base_timeout.record_probe(Duration::ZERO, Duration::from_millis(probe_ms), false);
+        base_timeout.get_value().as_millis()
+    };
+    let cases = [(100, 0, 20), (100, 0, 120), (100, 0, 1_010), (100, 100, 120), (4, 0, 120)];
+    assert_eq!(cases.map(measure_ms), [50, 200, 2_810, 350, 350]);
 }
