@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use strum::VariantArray;
-use wildgate_simulator::{Cluster, ClusterConfig, CostTable, MachineConfig, Operation};
-use wildgate_types::{Behavior, Message, Peer, RelayMessage, ValidatorIndex, compute_fault_limit};
+use wildgate_simulator::{CheapSigner, Cluster, ClusterConfig, CostTable, MachineConfig, Operation};
+use wildgate_types::*;
 
 use crate::measurement::*;
 use crate::support::*;
@@ -129,23 +129,35 @@ fn a_restart_of_all_validators_on_small_machines_repeats_few_status_requests() {
 }
 
 #[test]
-fn a_sample_of_500_validators_sends_sync_info_to_a_new_leader_and_to_a_validator_in_an_earlier_view() {
-    let mut cluster = start_coalition(build_relay_config(1, 500), 1, &[Behavior::TimeoutFlood]);
-    let counts = Rc::<RefCell<BTreeMap<Peer, usize>>>::default();
-    let shared_counts = counts.clone();
-    cluster.set_filter(move |_, recipient, message| {
-        *shared_counts.borrow_mut().entry(recipient).or_default() +=
-            usize::from(matches!(message, Message::SyncInfo(_)));
-        true
-    });
-    wait_until(&mut cluster, |cluster| cluster.get_leaders().len() > 6);
-    let mut counts = counts.take();
-    let flooder_count = counts.remove(&Peer::Validator(ValidatorIndex(0))).unwrap();
-    let max_count = counts.into_values().max().unwrap();
-    assert!(
-        flooder_count <= 6 * 50 && max_count <= 50,
-        "{flooder_count} for validator 0, and {max_count} for another"
-    );
+fn one_in_16_of_500_validators_sends_sync_info_to_a_new_leader_or_to_a_validator_in_an_earlier_view() {
+    let mut cluster = Cluster::new(build_relay_config(1, 500));
+    let (committee, view) = (cluster.get_committee().clone(), View::default());
+    let hash = TimeoutCertificate::hash_message(&committee, view);
+    let shares: Vec<_> =
+        committee.list_validators().map(|index| CheapSigner(index).sign_share(&hash)).collect();
+    let signers = SignerSet::new(500, committee.list_validators());
+    let aggregate =
+        AggregateSignature { signers, signature: committee.get_scheme().aggregate_shares(&shares).unwrap() };
+    let sync_info = SyncInfo::create_genesis(&committee);
+    let certificate =
+        SyncInfo { timeout_certificate: Some(TimeoutCertificate { view, aggregate }), ..sync_info.clone() };
+    let timeout = Timeout { view, signature: shares[0], sync_info };
+    let next_leader = get_replica(&cluster, 0).get_schedule().get_leader(1);
+    let others: Vec<_> = committee.list_validators().skip(1).map(Peer::from).collect();
+    for (message, target) in
+        [(Message::SyncInfo(certificate), next_leader), (Message::Timeout(timeout), ValidatorIndex(0))]
+    {
+        let count = Rc::new(Cell::new(0));
+        let shared_count = count.clone();
+        cluster.set_filter(move |sender, recipient, message| {
+            let is_counted = recipient == target.into() && matches!(message, Message::SyncInfo(_));
+            shared_count.update(|count| count + usize::from(is_counted));
+            sender == ValidatorIndex(0).into()
+        });
+        cluster.send_message(0, &others, message);
+        cluster.run_for(SECOND / 10);
+        assert!((28..=36).contains(&count.get()), "{} messages for validator {target}", count.get());
+    }
 }
 
 #[test]
