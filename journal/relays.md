@@ -15,7 +15,7 @@ cargo run --release -p wildgate-simulator --example load -- --load hostile --val
   --costs message=150,message_kibibyte=4 --block-interval-ms 150 --duration-s 40 --seed-count 4 --relays
 ```
 
-That model has no handshakes, and no validators that share a core. The real runs have both; they are 30 s of the preset `hostile` at 20,000 records/s, on 125 one-core machines.
+That model has no handshakes, and no validators that share a core. The real runs have both; they are 30 or 45 s of the preset `hostile` at 20,000 records/s, on 125 one-core machines.
 
 ## The first design, and what was left out
 
@@ -29,7 +29,6 @@ The first design had 16 groups with three relays each, and drew all of them agai
 | Attempt numbers on envelopes, and retry timers in consensus and in the producer | The layer matches replies to broadcasts by their content | Each state machine needs one query: whether it still lacks a quorum. |
 | Direct retries as ordinary messages | The member is its own relay | The origin keeps only ciphertexts, and copies are removed in one place. |
 | Empty bundles that make the next leader's relays dial their members | Fixed home groups that stay connected | A relay would have to forward for validators that do not lead, and a leader that follows failed turns has no time for it. The groups are public, but their relays are not. |
-| A first deadline that is longer by two retry timeouts | No change | No honest leader was deposed in the runs with faulty relays below, and every hostile turn would cost that time. |
 | The star from eight failed views until a commit | Until that view's first certificate | The rule then needs no state, and an epoch after a partition does not run on the star. |
 | Block and shards as separate fields of a bundle | The longest common prefix of the encodings | It serves every kind of message. |
 
@@ -58,11 +57,23 @@ directly. The gateway also sent 1,000 backlog notices in each long gap. Both now
 round then took 440 to 540 ms instead of 20, and two honest leaders in a row were deposed. The simulator cannot show that. Home groups, and a leader that dials only its relays, remove those
 handshakes. Rule L2 was spread over 8 s in the same commit, because one second without a proposal would make 1,000 validators dial the leader; it was not measured by itself.
 
-| Real runs, seed 1 | Interval | p50 | p99 | Honest leaders deposed |
-|---|---|---|---|---|
-| Star | 250 | 1,600 | 19,000 | 2 |
-| The first version of relays | 250 | 475 | 4,325 | 2 |
-| The same | 150 | 310 | 620 | 0 |
+**Changes of leader.** With a turn's first quorum now 50 to 130 ms into its view, honest leaders still failed, because their machine was full for the first 300 ms. At most changes of epoch, rule S6 made all 1,000
+validators dial the new leader. Rule S7 answered each of 20 `timeout_flood` validators up to 999 times per view. Both rules now apply at one validator in 64. The first design's longer first deadline had been
+left out, because the simulator deposed no honest leader without it; that was wrong for shared cores, and it is now one interval later. The three changes were measured only together.
+
+Real runs, one each, in ms:
+
+| Build | Interval | Epoch (blocks) | Seed | p50 | p99 | Timeout certificates; for honest leaders |
+|---|---|---|---|---|---|---|
+| Star | 250 | 64 | | 1,600 | 19,000 | Not recorded; 2 |
+| The first version of relays | 250 | 64 | 1 | 475 | 4,325 | 5; 2 |
+| The same | 150 | 64 | 1 | 310 | 620 | 0; 0 |
+| With refusals and home groups | 150 | 64 | 2 | 301 | 936 | 5; 1 |
+| The same | 150 | 16 | 1 | 332 | 1,365 | 19; 12 |
+
+**A restart of all validators** collapsed in the simulator, with eight validators per core and 70 µs per message. Each validator repeated its status requests every 0.4 s, while the first ones were still
+queued. 500 validators sent 4.95 million requests and needed 26 s for four blocks, and 1,000 committed fewer in 30 s. With a repeat after 1 s, 500 validators needed 3.5 s, and with 1.6 s they needed 2.0 s and no
+repeat; 1,000 needed 3.0 s with 3.2 s. The interval is now 4 ms per validator.
 
 **Members that never reply.** About 40 validators of the preset send no vote. They moved with every block, and each move can cost a handshake. They now move at every 16th block, unless the
 quorum is missing. That was not measured by itself.

@@ -13,7 +13,7 @@ pub struct Tuning {
     /// A segment of the log ends once all nodes together store about this much for it. A node joins from a checkpoint
     /// only if `f + 1` validators have the same value.
     pub segment_bytes: u64,
-    /// Whether broadcasts go through relays. That divides a leader's and a gateway's messages by about `√n / 2`, but
+    /// Whether broadcasts go through relays. That divides a leader's and a gateway's messages by up to `√n`, but
     /// adds two hops and more messages in total, so it is on only where one core limits the leader: with hundreds of
     /// validators on many machines. All nodes need the same value. See `journal/relays.md`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
