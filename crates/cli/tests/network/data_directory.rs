@@ -174,7 +174,7 @@ fn export_replaces_no_file_of_a_network_and_streams_to_standard_output() {
     let mut export =
         command.current_dir(&directory).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
     let audit = create_command(&["audit", "-"]).stdin(export.stdout.take().unwrap()).output().unwrap();
-    assert!(expect_success(audit).contains("audit passed: 1 records"));
+    assert!(expect_success(audit).contains("audit passed: 1 record "));
     assert!(export.wait().unwrap().success() && !directory.path().join("-").exists());
 }
 

@@ -171,6 +171,10 @@ fn tight_loop_is_a_retry_storm_and_equal_requests_of_many_clients_are_not() {
             assert_eq!(attempt_write(network, key, &record), 429);
         }
         assert_eq!(create_http_client().get(format!("{url}/v1/records?key=b")).send().unwrap().status(), 503);
+        // For 100 ms after the first refusal, attempts on other connections count as concurrent duplicates.
+        if index == 0 {
+            std::thread::sleep(Duration::from_millis(100));
+        }
     }
     let list = list_findings(network, &[]);
     assert_eq!(summarize_findings(&list), json!([["retry_storm", [], "refuse_write"]]));
