@@ -105,7 +105,7 @@ Each draw's id also stayed for good, in a table that had 136 MiB after 14 minute
 |---|---|
 | An index on disk | It is exact, but grows beyond `retain`, and the checker would have IO. |
 | Shorter entries | 12 bytes instead of 17 at best. A shorter hash would give false proofs. |
-| **With `retain`: the last 458,752 ids or more, and a Bloom filter of old scopes** | Chosen. Without `retain`, the log grows a hundred times faster than the table, so nothing is forgotten. |
+| **With `retain`: the last 458,752 ids or more, and a Bloom filter of old scopes** | Chosen. Without `retain`, the log grows a hundred times faster than the table, so nothing is forgotten. Once an id is forgotten, the run has one suspected `repeated_draw_id`. A filter of old ids would instead suspect ever more draws of a correct app. |
 
 With `retain` and 40,000 game records/s, the supervisor's heap stayed at 43 to 44 MiB from 90 s to the end at 270 s. A finding that is proven, or whose key is its own, still takes memory for good.
 

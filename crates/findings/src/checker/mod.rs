@@ -85,6 +85,7 @@ impl Checker {
 
     /// For a network that removes its old records, and so may run without end. Otherwise each draw's id and scope stay in
     /// memory. `repeated_draw_id` then covers at least the last 458,752 draws, and an old scope is remembered inexactly.
+    /// What it can no longer prove is suspected.
     #[must_use]
     pub fn with_bounded_history(mut self) -> Self {
         self.draws.has_bounded_history = true;

@@ -64,6 +64,17 @@ impl<'a> Report<'a> {
         }
     }
 
+    /// For a finding that may concern any key.
+    pub fn add_finding_on_all_keys(
+        &mut self,
+        level: (FindingName, OpenFact),
+        create_finding: impl FnOnce(&Context) -> Finding,
+    ) {
+        let key = self.key.take();
+        self.add_finding(level, None, create_finding);
+        self.key = key;
+    }
+
     pub fn into_list(self) -> (FindingList, bool) {
         (self.list, self.has_undecided)
     }

@@ -528,6 +528,15 @@ fn key_with_few_draws_and_endless_bets_takes_bounded_memory_and_keeps_every_find
         trace.entries.drain(..).for_each(|entry| checker.push_entry(entry));
         checker.advance_watermark(trace.now_us);
     }
+    // The only kept bet of the last draw turns out to be timely, and the late one behind it is not kept.
+    trace.save_record(create_draw("last", 102));
+    trace.advance_time(100);
+    trace.save_records(Some("timely"), &create_bets(&[2]));
+    trace.save_records(None, &create_bets(&[3]));
+    trace.send_write(Some("timely"), &create_bets(&[2]));
+    trace.change_request(|request| (request.min_age_us, request.max_age_us) = (200_000, 200_000));
+    trace.entries.drain(..).for_each(|entry| checker.push_entry(entry));
+    checker.advance_watermark(trace.now_us);
     assert!(checker.count_retained_items() < 100_000, "the count is {}", checker.count_retained_items());
-    assert_eq!(checker.list_findings(None, true).0.suspected_counts, [(BetAfterDraw, 100)].into());
+    assert_eq!(checker.list_findings(None, true).0.suspected_counts, [(BetAfterDraw, 101)].into());
 }

@@ -420,7 +420,7 @@ fn page_with_a_key_prefix_does_not_show_that_the_draws_of_other_keys_are_ready()
 }
 
 #[test]
-fn bounded_history_stops_growing_and_proves_no_bet_on_a_forgotten_key() {
+fn bounded_history_stops_growing_and_suspects_what_it_can_no_longer_prove() {
     const WRITE_RECORD_COUNT: u64 = 10_000;
     let mut trace = Trace::new();
     trace.has_periodic_rounds = false;
@@ -458,11 +458,15 @@ fn bounded_history_stops_growing_and_proves_no_bet_on_a_forgotten_key() {
         [("t", 150), ("new", 151)].map(|(key, round)| save_late_bet(&mut trace, key, round));
     let repeated_draw = change_field(create_draw("a", 152), "/key", json!("105/0"));
     let repeated_position = trace.save_records(None, &[repeated_draw]).first_position;
+    trace.save_records(None, &[change_field(create_draw("a", 152), "/key", json!("2/0"))]);
+    let forgotten_ids = (Suspected, RepeatedDrawId, vec![1 + 2 * 458_752]);
     let expected = [
         (Proven, BetAfterDraw, early_positions),
         (Proven, RepeatedDrawId, vec![3 + 103 * WRITE_RECORD_COUNT, repeated_position]),
         (Proven, BetAfterDraw, new_positions),
+        forgotten_ids.clone(),
         (Suspected, BetAfterDraw, forgotten_positions),
     ];
     assert_eq!(check_entries(&mut trace).1, expected);
+    assert_eq!(summarize_list(&checker.list_findings(Some("2/0"), true).0), [forgotten_ids]);
 }

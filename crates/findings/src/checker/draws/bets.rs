@@ -144,6 +144,12 @@ pub fn report_late_bets(draw: &SavedDraw, has_other_draw: bool, report: &mut Rep
             .iter()
             .filter_map(|bet| Some((bet.judge_bet(draw, has_other_draw, report.context)?, bet))),
     );
+    if bets.is_empty() && draw.get_details().has_omitted_bets {
+        let open_fact = Some(
+            "whether it or a later bet on its key, which was not kept under load, arrived while the draw was pending",
+        );
+        bets.extend(draw.get_details().bets.last().map(|bet| (open_fact, bet)));
+    }
     bets.sort_by_key(|(open_fact, bet)| (open_fact.is_some(), bet.record.position));
     let Some(&(open_fact, first)) = bets.first() else { return };
     bets.retain(|(other, _)| other.is_some() == open_fact.is_some());

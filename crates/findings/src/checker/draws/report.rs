@@ -24,6 +24,7 @@ fn report_redraw(open_fact: OpenFact, first: &SavedDraw, successor: &Successor, 
 impl DrawTable {
     pub fn report_findings(&self, report: &mut Report) {
         self.repeated_ids.iter().for_each(|repeated| self.report_repeated_id(repeated, report));
+        self.ids.report_forgotten_ids(report);
         self.old_bets.iter().for_each(|bet| bet.report_expired_draw(report));
         self.overlaps.iter().for_each(|overlap| overlap.report_finding(report));
         // A draw that repeats several others is one defect.

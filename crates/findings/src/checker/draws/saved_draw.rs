@@ -54,6 +54,8 @@ pub struct Waits {
 /// What most draws under load lack.
 pub struct DrawDetails {
     pub bets: Vec<Bet>,
+    /// Further bets that may be late were not kept.
+    pub has_omitted_bets: bool,
     pub fault: Option<FaultId>,
     pub waits: Waits,
     pub successor: Option<Successor>,
@@ -90,7 +92,7 @@ impl Waits {
 impl DrawDetails {
     const fn new() -> Self {
         let waits = Waits { open_count: 0, last: None, longest_pause_us: 0 };
-        Self { bets: Vec::new(), fault: None, waits, successor: None }
+        Self { bets: Vec::new(), has_omitted_bets: false, fault: None, waits, successor: None }
     }
 }
 

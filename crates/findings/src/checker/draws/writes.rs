@@ -135,9 +135,11 @@ impl DrawTable {
             timing.select_draw(positions.filter_map(|position| self.draws.get_draw(position)));
         let expired_ready_us = history.map_or(0, |history| history.expired_ready_us);
         let bets = match draw_position.and_then(|position| self.draws.get_draw_mut(position)) {
-            Some(draw) => {
-                Some(&mut draw.edit_details().bets).filter(|bets| bets.is_empty() || !keeps_one_bet)
+            Some(draw) if keeps_one_bet && !draw.get_details().bets.is_empty() => {
+                draw.edit_details().has_omitted_bets = true;
+                None
             }
+            Some(draw) => Some(&mut draw.edit_details().bets),
             None if time_us.saturating_add(ARRIVAL_TOLERANCE_US) < expired_ready_us => {
                 Some(&mut self.old_bets)
             }
