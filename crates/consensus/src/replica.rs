@@ -285,6 +285,11 @@ impl Replica {
         self.certificates.get_safety().is_recovering()
     }
 
+    /// The uncommitted blocks up to the one with `hash`, oldest first; `None` if that is not stored.
+    pub fn find_path(&self, hash: Digest) -> Option<Vec<&Block>> {
+        self.certificates.find_path(hash)
+    }
+
     /// The uncommitted blocks up to the highest certified one; `None` while some are missing.
     pub fn find_certified_path(&self) -> Option<Vec<&Block>> {
         self.certificates.find_path(self.certificates.get_highest().vote.block)

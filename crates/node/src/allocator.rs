@@ -36,22 +36,26 @@ struct FreeLists {
     total_bytes: usize,
 }
 
-#[repr(C, align(64))]
+/// Its pages are resident only once they are used.
+#[repr(align(64))]
+struct Region(UnsafeCell<[u8; REGION_BYTES]>);
+
+/// The lists precede the region, and so share a page with its first blocks.
+#[repr(C)]
 struct Pool {
-    /// Its pages are resident only once they are used.
-    region: UnsafeCell<[u8; REGION_BYTES]>,
     /// Only the owner accesses them.
     lists: UnsafeCell<FreeLists>,
     /// The blocks that other threads have freed. The owner takes a whole list at once.
     returned_heads: [AtomicPtr<u8>; CLASS_COUNT],
     has_owner: AtomicBool,
+    region: Region,
 }
 
 // SAFETY: `has_owner` admits one thread at a time to `lists`, and each block of `region` has one user at a time.
 unsafe impl Sync for Pool {}
 
 static POOL: Pool = Pool {
-    region: UnsafeCell::new([0; _]),
+    region: Region(UnsafeCell::new([0; _])),
     lists: UnsafeCell::new(FreeLists { heads: [ptr::null_mut(); _], class_bytes: [0; _], total_bytes: 0 }),
     returned_heads: [const { AtomicPtr::new(ptr::null_mut()) }; _],
     has_owner: AtomicBool::new(false),
@@ -88,7 +92,7 @@ fn find_class(size: usize) -> (usize, usize) {
 impl Pool {
     #[inline]
     fn contains_block(&self, block: Block) -> bool {
-        block.addr().wrapping_sub(self.region.get().addr()) < REGION_BYTES
+        block.addr().wrapping_sub(self.region.0.get().addr()) < REGION_BYTES
     }
 
     /// `None` if the system must serve the request.
@@ -110,7 +114,7 @@ impl Pool {
             return Some(block);
         }
         (lists.class_bytes[class] + block_size <= MAX_CLASS_BYTES).then(|| {
-            let block = self.region.get().cast::<u8>().wrapping_add(lists.total_bytes);
+            let block = self.region.0.get().cast::<u8>().wrapping_add(lists.total_bytes);
             lists.class_bytes[class] += block_size;
             lists.total_bytes += block_size;
             block

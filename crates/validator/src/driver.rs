@@ -228,7 +228,7 @@ impl Driver {
 
     /// Without a mesh, the next leader connects to all validators, or else to its relays.
     fn update_forecast(&mut self) {
-        if !self.forecast.update_distance(&self.participant, &self.validator.reader) {
+        if !self.forecast.update_distance(&self.participant) {
             return;
         }
         let peers = self.plan_relay_connections();

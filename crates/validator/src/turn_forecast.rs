@@ -3,10 +3,7 @@
 //! The forecast uses uncommitted blocks. A wrong one costs only handshakes.
 //! See `journal/thousand-validators-on-one-machine.md` and `journal/scarce-cores.md`.
 
-use std::collections::BTreeMap;
-
 use wildgate_consensus::{Replica, Schedule, get_schedule_seed};
-use wildgate_storage::LogReader;
 use wildgate_types::{Block, Committee, Digest, Epoch, View};
 
 #[derive(Default)]
@@ -37,11 +34,11 @@ impl TurnForecast {
     }
 
     /// Returns `false` if neither the view nor the prediction has changed.
-    pub fn update_distance(&mut self, replica: &Replica, log: &LogReader) -> bool {
+    pub fn update_distance(&mut self, replica: &Replica) -> bool {
         let (view, index) = (replica.get_view(), replica.get_index());
         if let Some((hash, epoch)) = self.deciding_block.take() {
             self.prediction =
-                Some((epoch, predict_schedule(replica, log, hash, epoch).count_turns_before(0, index)));
+                Some((epoch, predict_schedule(replica, hash, epoch).count_turns_before(0, index)));
         } else if self.view == Some(view) {
             return false;
         }
@@ -54,12 +51,8 @@ impl TurnForecast {
 }
 
 /// The leaders of `epoch` if the block with `hash` is committed.
-fn predict_schedule(replica: &Replica, log: &LogReader, hash: Digest, epoch: Epoch) -> Schedule {
-    let blocks: BTreeMap<_, _> =
-        log.list_uncommitted_blocks().into_iter().map(|block| (block.compute_hash(), block)).collect();
-    let path: Vec<_> =
-        std::iter::successors(blocks.get(&hash), |block| blocks.get(&block.get_parent())).collect();
+fn predict_schedule(replica: &Replica, hash: Digest, epoch: Epoch) -> Schedule {
     let (committee, mut ledger) = (replica.get_committee(), replica.get_chain().get_ledger().clone());
-    path.into_iter().rev().for_each(|block| ledger.append_block(block));
+    replica.find_path(hash).into_iter().flatten().for_each(|block| ledger.append_block(block));
     Schedule::new(committee, epoch, get_schedule_seed(committee.get_parameters(), &ledger, epoch))
 }
