@@ -29,7 +29,7 @@ The plain write path was already flat: no function had more than 0.02 cores. The
 | zstd at level -3 with compressed literals | About 15% faster, and 4 to 10% more bytes, each of which becomes four on the validators | No |
 | UTF-8 validation with `simdutf8` | Under 50 ns, and only for text that is not ASCII | Yes |
 | A scanner with 16-byte vectors and no recursion | 85 ns of 950 with the leaf's hash. I expected 250, but each short string waits for a load, a mask and a bit count. | No: a dependency for 0.002 cores |
-| The supervisor is built with optimization | Its main thread from 0.017 to 0.013 cores. It had shared the unoptimized generics of `wildgate-control`. | Yes |
+| The supervisor is built with optimization | Its main thread from 0.017 to 0.013 cores. It had shared the unoptimized generics of `wildgate-control`. | No: that crate then takes 92 s of CPU time to compile instead of 52, near the end of the build |
 | The HTTP thread sleeps 8 ms before each wait | The gateway from 0.194, 0.204, 0.195 to 0.167, 0.176, 0.166 cores. The p50 rose by 10 ms. | No |
 | The thread for the log's tail at a lower priority, so that a round's 15,000 draws delay no vote | p99 of 340, 471, 485 against 279, 518, 623 ms, which shows nothing | No |
 
