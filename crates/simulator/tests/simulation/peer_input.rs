@@ -29,15 +29,18 @@ fn sign_messages(cluster: &Cluster, block: Block) -> [Message; 3] {
     ]
 }
 
-#[test]
-fn claim_of_a_huge_height_starts_no_sync() {
+/// Returns the count of rejected messages. With `is_block_known`, the claim names a stored block.
+fn send_claims_of_a_huge_height(is_block_known: bool) -> u64 {
     let mut cluster = start_cluster(1, 7, 32);
     wait_for_height(&mut cluster, 3);
     let others: Vec<_> =
         list_validators(0..7).into_iter().filter(|&index| index != get_leader(&cluster)).collect();
     let mut sync_info = get_replica(&cluster, others[0].to_usize()).build_sync_info();
     let vote = &mut sync_info.highest_certificate.vote;
-    (vote.block, vote.height, vote.rank.step) = (Default::default(), Height(1 << 60), u32::MAX);
+    (vote.height, vote.rank.step) = (Height(1 << 60), u32::MAX);
+    if !is_block_known {
+        vote.block = Default::default();
+    }
     let response = SyncResponse { committed: None, uncommitted: Vec::new(), sync_info: sync_info.clone() };
     for (forger, claim) in [
         (others[0], Message::SyncInfo(sync_info.clone())),
@@ -54,7 +57,13 @@ fn claim_of_a_huge_height_starts_no_sync() {
         true
     });
     assert_live_and_safe(&mut cluster);
-    assert_eq!(cluster.build_statistics().rejected_messages, 2);
+    cluster.build_statistics().rejected_messages
+}
+
+#[test]
+fn claim_of_a_huge_height_starts_no_sync() {
+    // A claim on the last committed block can tell nothing new, so it is not even verified.
+    assert_eq!([false, true].map(send_claims_of_a_huge_height), [2, 0]);
 }
 
 #[test]
