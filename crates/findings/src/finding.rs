@@ -49,7 +49,8 @@ pub enum FindingName {
     AbandonedWrite,
     /// The app saved two draws with one `id` and `key`
     ///
-    /// It is always proven.
+    /// A repeat that Wildgate has seen is always proven. With `retain`, a run of over 917,504 draws gets one
+    /// suspected finding, which says that the oldest ids were forgotten.
     RepeatedDrawId,
     /// The app stopped waiting for a pending and overdue draw, and repeated it on a later round
     ///
