@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use wildgate_consensus::Input;
+use wildgate_consensus::{Input, Replica};
 use wildgate_simulator::{CheapSigner, Cluster, DiskFault, Noise, OperatorMode};
 use wildgate_types::{
-    Behavior, Block, Epoch, Height, Message, Peer, Position, Rank, ShareSigner, SyncInfo, SyncResponse,
-    Timeout, TimeoutCertificate, ValidatorIndex, View, Vote,
+    Behavior, Block, Digest, Epoch, Height, Message, Peer, Position, Rank, ShareSigner, SyncInfo,
+    SyncResponse, Timeout, TimeoutCertificate, ValidatorIndex, View, Vote,
 };
 
 use crate::support::*;
@@ -29,18 +29,16 @@ fn sign_messages(cluster: &Cluster, block: Block) -> [Message; 3] {
     ]
 }
 
-/// Returns the count of rejected messages. With `is_block_known`, the claim names a stored block.
-fn send_claims_of_a_huge_height(is_block_known: bool) -> u64 {
+/// The claims name the block that `select_block` returns for their recipient's replica.
+fn count_rejected_claims_of_a_huge_height(select_block: fn(&Cluster, &Replica) -> Digest) -> u64 {
     let mut cluster = start_cluster(1, 7, 32);
     wait_for_height(&mut cluster, 3);
     let others: Vec<_> =
         list_validators(0..7).into_iter().filter(|&index| index != get_leader(&cluster)).collect();
     let mut sync_info = get_replica(&cluster, others[0].to_usize()).build_sync_info();
     let vote = &mut sync_info.highest_certificate.vote;
+    vote.block = select_block(&cluster, get_replica(&cluster, others[2].to_usize()));
     (vote.height, vote.rank.step) = (Height(1 << 60), u32::MAX);
-    if !is_block_known {
-        vote.block = Default::default();
-    }
     let response = SyncResponse { committed: None, uncommitted: Vec::new(), sync_info: sync_info.clone() };
     for (forger, claim) in [
         (others[0], Message::SyncInfo(sync_info.clone())),
@@ -62,8 +60,14 @@ fn send_claims_of_a_huge_height(is_block_known: bool) -> u64 {
 
 #[test]
 fn claim_of_a_huge_height_starts_no_sync() {
-    // A claim on the last committed block can tell nothing new, so it is not even verified.
-    assert_eq!([false, true].map(send_claims_of_a_huge_height), [2, 0]);
+    let select_unknown = |_: &Cluster, _: &Replica| Digest::default();
+    let select_uncommitted = |cluster: &Cluster, _: &Replica| {
+        get_replica(cluster, get_leader(cluster).to_usize()).build_sync_info().highest_certificate.vote.block
+    };
+    // No certificate for the last committed block can tell anything new, so it is not verified.
+    let select_committed = |_: &Cluster, replica: &Replica| replica.get_chain().get_hash();
+    let selectors = [select_unknown, select_uncommitted, select_committed];
+    assert_eq!(selectors.map(count_rejected_claims_of_a_huge_height), [2, 2, 0]);
 }
 
 #[test]

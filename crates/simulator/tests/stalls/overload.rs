@@ -215,8 +215,9 @@ fn check_bursts_before_leaders_stop(seed: u64, attack: &str, send_bursts: impl F
         }
     }
     let base_timeout = coalition.get_max_base_timeout();
+    // At a block interval of 20 ms, that takes a probe of over 53 ms.
     assert!(
-        base_timeout > coalition.cluster.get_config().tuning.block_interval * 25 / 6,
+        base_timeout > SECOND / 10,
         "seed {seed}: no probe was slow; the base timeout reached {base_timeout:?}"
     );
     coalition.assert_service(attack, BOUNDS);
