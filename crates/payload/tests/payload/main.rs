@@ -2,6 +2,7 @@
 
 mod batches;
 mod erasure;
+mod faulty_frames;
 mod records;
 
 use wildgate_types::{Committee, Digest, Parameters, generate_genesis};
