@@ -23,6 +23,8 @@ use crate::snapshot::SnapshotManifest;
 const DEFAULT_CORES_PER_MACHINE: u16 = 2;
 /// Covers a batch's transfer to the leader and a voter's fsync (journal/timers-across-machines.md).
 const BASE_BLOCK_INTERVAL: Duration = Duration::from_millis(50);
+/// Up to this many validators per core, a round of votes among 100 takes under 20 ms, and fits into the base interval.
+const MAX_UNCROWDED_VALIDATORS_PER_CORE: usize = 10;
 /// With fewer, a leader's core keeps up with a star, which has two hops less.
 const MIN_RELAYED_VALIDATOR_COUNT: u16 = 201;
 
@@ -92,8 +94,13 @@ fn compute_machine_tuning(validator_count: u16, local_count: usize, core_count: 
     let tuning = Tuning::new(local_count, core_count.into());
     let has_relays =
         validator_count >= MIN_RELAYED_VALIDATOR_COUNT && local_count <= validator_count.isqrt().into();
-    // With relays, the leader still sends every byte and checks every vote.
-    let leader_time = Tuning::compute_leader_time(validator_count.into()) / if has_relays { 2 } else { 1 };
+    let mut leader_time = Tuning::compute_leader_time(validator_count.into());
+    if has_relays {
+        // The leader still sends every byte and checks every vote.
+        leader_time /= 2;
+    } else if local_count <= MAX_UNCROWDED_VALIDATORS_PER_CORE * usize::from(core_count) {
+        leader_time = leader_time.saturating_sub(Tuning::compute_leader_time(100));
+    }
     let block_interval = tuning.block_interval.max(BASE_BLOCK_INTERVAL + leader_time);
     Tuning { block_interval, has_relays, ..tuning }
 }
@@ -202,9 +209,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_large_network_on_many_machines_has_relays() {
+    fn relays_and_the_interval_follow_the_validators_per_machine() {
         for (validator_count, local_count, expected) in [
-            (100, 1, (false, 70)),
+            (100, 10, (false, 50)),
+            (100, 25, (false, 70)),
             (1_000, 50, (false, 250)),
             (1_000, 8, (true, 150)),
             (1_000, 1, (true, 150)),

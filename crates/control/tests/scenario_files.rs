@@ -328,7 +328,7 @@ fn init_leaves_the_leader_time_for_each_validator() {
         init_network(directory.path(), &options).unwrap().block_interval_ms
     };
     // 500 validators have relays.
-    assert_eq!([100, 200, 500].map(compute_interval_ms), [70, 90, 100]);
+    assert_eq!([100, 200, 500].map(compute_interval_ms), [50, 70, 100]);
 }
 
 #[test]
