@@ -77,6 +77,33 @@ so hints are sent only if all validators have loopback addresses. The simulator'
 | Reno instead of BBR on loopback, in the floor | 9.8, 9.6 and 9.5 ms in the same runs |
 | `RWF_DSYNC` instead of a write and an `fdatasync`, in the floor | 10.9 ms against 11.2 and 11.4. It saves a return from the kernel, and no sleep. |
 | A flush through an unmodified file, in the floor | 10.8 ms. No file system promises that to be durable. |
+| The forecast of leaders from the replica's blocks, without cloning and hashing them | It was 0.9% of the voting threads, in one block per epoch. The gain is below the noise; kept, as it is less code. |
 | Libraries at fixed addresses (`setarch -R`) | 35.2 ms per block against 36.4, once. It gives up a protection, and the packages are static anyway. |
 
 The first guess was that misses of the TLB explain the whole gap, since empty functions had 0.5 µs each. In a loop of 100 processes a miss costs 20 to 40 ns, and the empty function still took 0.3 µs on a huge page.
+
+## The distance to the floor
+
+One core each, side by side, at an interval of 60 ms for 20 s, with seeds 1 to 3, while the full test suite ran on other cores and the same disk. "After" has all work of that day up to the hints, including the learners and the
+faster check of the beacon, so these rows are not this entry's own gain. The floor ran after each pair, with 69 voters.
+
+| | CPU per block (ms), before | After | Floor | p99 (ms), before | After | Memory (MiB), before; after |
+|---|---|---|---|---|---|---|
+| Healthy | 37.8, 35.3, 35.5 | 23.8, 23.1, 21.5 | 7.6, 8.0, 8.2 | 582, 715, 556 | 220, 747, 152 | 302 to 312; 243 to 257 |
+| `game.toml` | 43.6, 38.7, 34.9 | 27.6, 27.9, 25.8 | 8.5, 8.2, 8.2 | 1,156, 627, 472 | 389, 263, 313 | 298 to 311; 236 to 242 |
+
+**The factor to the floor was not closed.** It is 2.6 to 3.4 here, and was about 2.2 on a quieter host (17 ms). The floor fell with the learners too. It also leaves out work that no design can: pairing checks, the erasure code,
+the cipher and the beacon. The floor's signature has no hint. In the last profile of a healthy network, the leading threads took a third as much as the voting threads, whose time was:
+
+| Kernel | The product's own code | Curves | SHA-256 and the cipher | Copies | System call wrappers and the clock | Allocator |
+|---|---|---|---|---|---|---|
+| 34% | 23% | 19% | 8% | 6% | 5% | 4% |
+
+The own code is 2,000 cache lines that run once per vote, with no function above 1%. Profile-guided layout might shorten it, but needs a profile in the repository. What is left to try, by estimate:
+
+| Lever | Share of the validators' time |
+|---|---|
+| Direct writes and larger reads for sealing | 3% while it lasts, at the lowest priority |
+| Boxing the largest variants of `Message`, which each message's moves copy | 1% |
+| A table of the generator's lines | 1%, for 28 KiB per process |
+| The signature's inversion without branches | 1% |
