@@ -37,7 +37,9 @@ fn write_log_file() {
         state.highest_certificate.vote = vote;
     }
     let file = std::fs::read(directory.path().join(LOG_FILE_NAME)).unwrap();
-    write_input("log_file", &file[..file.iter().rposition(|&byte| byte != 0).unwrap() + 16]);
+    // Only direct writes leave zeros after the last frame.
+    let size = file.len().min(file.iter().rposition(|&byte| byte != 0).unwrap() + 16);
+    write_input("log_file", &file[..size]);
 }
 
 fn write_payload() {
@@ -48,10 +50,20 @@ fn write_payload() {
     write_input("payload", &[&counts, &zstd::decode_all(&sealed.payload[1..]).unwrap()[..]].concat());
 }
 
+/// Payload version 2, with four frames of text.
+fn write_grouped_payload() {
+    let record = format!(r#"{{"kind":"a","data":"{}"}}"#, "x".repeat(1_100));
+    let body = format!(r#"{{"records":[{}]}}"#, vec![record; 200].join(","));
+    let requests = [Request { idempotency_key: None, records: parse_request_body(body.as_bytes()).unwrap() }];
+    let sealed = seal_batch(start_cluster(|_| {}).get_committee(), &requests).unwrap();
+    write_input("payload", &[&[200, 0], &sealed.payload[..]].concat());
+}
+
 fn main() {
     start_cluster(|message| write_input("peer_messages", &encode_value(message)));
     write_log_file();
     write_payload();
+    write_grouped_payload();
     write_input("request_body", REQUEST_BODY);
     write_input("export", include_bytes!("../../docs/vectors/export.jsonl"));
 }
