@@ -70,6 +70,14 @@ Real runs, one each, in ms:
 | The same | 150 | 64 | 1 | 310 | 620 | 0; 0 |
 | With refusals and home groups | 150 | 64 | 2 | 301 | 936 | 5; 1 |
 | The same | 150 | 16 | 1 | 332 | 1,365 | 19; 12 |
+| With the changes of leader, on other machines | 150 | 64 | 1, 2, 3 | 305, 313, 305 | 461, 1,734, 832 | 0, 5, 4; 0, 2, 3 |
+| The same | 150 | 16 | 1 | 359 | 1,833 | 14; 7 |
+
+A turn's first proposal now leaves 30 to 85 ms into its view, instead of up to 270 ms. But these runs show no gain in the p99 from the last three changes, and one seed of three misses the goal of 1 s.
+
+**Blocks out of order.** That seed's gap began with an honest leader that got 186 direct requests for blocks within 0.6 s, many of them from four home groups. The likely cause: when a group moves, the next block
+takes the new route at once, while the one before it waits for its own retry timeout. A move now sends all of a member's open blocks in order. A test of the layer reproduces the disorder, but the simulator has no
+slow relays and shows no gain (p99 508 and 500 ms). This change has not run on real machines.
 
 **A restart of all validators** collapsed in the simulator, with eight validators per core and 70 µs per message. Each validator repeated its status requests every 0.4 s, while the first ones were still
 queued. 500 validators sent 4.95 million requests and needed 26 s for four blocks, and 1,000 committed fewer in 30 s. With a repeat after 1 s, 500 validators needed 3.5 s, and with 1.6 s they needed 2.0 s and no
@@ -111,5 +119,7 @@ Part of that is the [learners](learners.md), which relays turn off: one lost gro
 | Timeouts to the gateway after an invalid proposal | Up to 1,000 packets for the gateway | They answer no broadcast, so nothing would retry them. |
 | The operators' values | 1,000 sends per operator and round | Operators have no layer. |
 | A large block, above about 7 MiB of payload | As in the star | Its cost is bytes, which relays do not save the leader. |
+
+Three leaders of the last real runs also spent 150 to 177 ms of CPU time in one step before their second proposal. The guess is the search for invalid shares; it was not profiled.
 
 A coalition of 333 with `flood_certificates` still deposes honest leaders. It sends each about 2,000 direct messages a second, within the rate limits.

@@ -38,6 +38,7 @@ struct PendingMember {
     suffix: Blob,
     /// The relays that have been sent `suffix` and have delivered no reply.
     relays: Vec<ValidatorIndex>,
+    /// That of the latest attempt.
     latest_relay: ValidatorIndex,
 }
 
@@ -121,11 +122,11 @@ impl Broadcast {
         self.member_count += assignments.len();
         self.next_attempt = self.topic.has_prompt_reply().then_some(Attempt::Rerouted);
         assignments.sort_unstable();
-        self.send_bundles(now, assignments, output);
+        self.start_attempt(now, assignments, output);
     }
 
-    /// Makes the next attempt. The second follows even unless the origin `needs_all` members: one without a block would have
-    /// to fetch it, and to repair its shards.
+    /// Makes the next attempt, and returns the members that it has moved. The second follows even unless the origin
+    /// `needs_all` members: one without a block would have to fetch it, and to repair its shards.
     pub fn retry_members(
         &mut self,
         now: Duration,
@@ -133,45 +134,71 @@ impl Broadcast {
         routes: &mut Routes,
         generator: &mut impl Rng,
         output: &mut Vec<Envelope>,
-    ) {
+    ) -> BTreeSet<ValidatorIndex> {
         let Some(attempt) =
             self.next_attempt.take().filter(|&attempt| needs_all || attempt == Attempt::Rerouted)
         else {
-            return;
+            return BTreeSet::new();
         };
         let members: Vec<_> =
             self.pending.keys().copied().filter(|&member| routes.record_miss(member) || needs_all).collect();
-        // A member that another broadcast has moved meanwhile has not tried its new relay yet.
-        let unmoved =
-            members.iter().filter(|&member| self.pending[member].latest_relay == routes.get_relay(*member));
-        routes.move_members(&unmoved.copied().collect(), generator);
+        // A member that another broadcast has moved meanwhile has not had its time at the new relay yet.
+        let has_same_relay =
+            |member: &ValidatorIndex| self.pending[member].latest_relay == routes.get_relay(*member);
+        let moved_members = members.iter().copied().filter(has_same_relay).collect();
+        routes.move_members(&moved_members, generator);
         let get_relay = |member| if attempt == Attempt::Direct { member } else { routes.get_relay(member) };
         let assignments = members.into_iter().map(|member| (member, get_relay(member))).collect();
         self.next_attempt = (attempt == Attempt::Rerouted).then_some(Attempt::Direct);
-        self.send_bundles(now, assignments, output);
+        self.start_attempt(now, assignments, output);
+        moved_members
     }
 
-    /// `assignments` has pending members in ascending order, each with a relay.
-    fn send_bundles(
+    /// Sends a copy to the new relays of those of `members` without a reply, besides the attempts. The next block would
+    /// otherwise overtake this one, and each member would request it from the leader.
+    pub fn follow_members(
+        &mut self,
+        members: &BTreeSet<ValidatorIndex>,
+        routes: &Routes,
+        output: &mut Vec<Envelope>,
+    ) {
+        let members =
+            members.iter().filter(|member| self.next_attempt.is_some() && self.pending.contains_key(member));
+        let assignments: Vec<_> = members.map(|&member| (member, routes.get_relay(member))).collect();
+        self.send_bundles(&assignments, output);
+    }
+
+    fn start_attempt(
         &mut self,
         now: Duration,
         assignments: Vec<(ValidatorIndex, ValidatorIndex)>,
         output: &mut Vec<Envelope>,
     ) {
-        let mut bundles = BTreeMap::<_, Vec<_>>::new();
-        for (index, relay) in assignments {
+        (self.send_time, self.max_bundle_bytes) = (now, self.send_bundles(&assignments, output));
+        for (member, relay) in assignments {
+            self.pending.entry(member).and_modify(|member| member.latest_relay = relay);
+        }
+    }
+
+    /// `assignments` has pending members in ascending order, each with a relay. Returns the most bytes that a relay forwards.
+    fn send_bundles(
+        &mut self,
+        assignments: &[(ValidatorIndex, ValidatorIndex)],
+        output: &mut Vec<Envelope>,
+    ) -> usize {
+        let (mut bundles, mut max_byte_count) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        for &(index, relay) in assignments {
             let member = self.pending.get_mut(&index).expect("the member is pending");
             member.relays.push(relay);
-            member.latest_relay = relay;
             bundles.entry(relay).or_default().push((index, member.suffix.clone()));
         }
-        (self.send_time, self.max_bundle_bytes) = (now, 0);
         for (relay, suffixes) in bundles {
             let byte_count = suffixes.iter().map(|(_, suffix)| self.prefix.len() + suffix.len()).sum();
-            self.max_bundle_bytes = self.max_bundle_bytes.max(byte_count);
+            max_byte_count = max_byte_count.max(byte_count);
             let bundle = RelayMessage::Bundle { id: self.id, prefix: self.prefix.clone(), suffixes };
             output.push(Envelope { recipients: vec![relay.into()], message: Message::Relay(bundle) });
         }
+        max_byte_count
     }
 
     /// Returns `member`'s first valid reply. Each copy that a relay was sent lets it cause one decryption.

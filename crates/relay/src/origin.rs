@@ -198,12 +198,16 @@ impl Origin {
         output: &mut Vec<Envelope>,
     ) {
         let Some(routes) = &mut self.routes else { return };
-        for broadcast in &mut self.broadcasts {
+        for index in 0..self.broadcasts.len() {
+            let broadcast = &mut self.broadcasts[index];
             if broadcast.get_retry_time(self.block_interval, self.round_trip).is_none_or(|time| time > now) {
                 continue;
             }
             let needs_all = broadcast.topic == Topic::BacklogNotice || lacks_quorum(broadcast.topic);
-            broadcast.retry_members(now, needs_all, routes, &mut self.generator, output);
+            let members = broadcast.retry_members(now, needs_all, routes, &mut self.generator, output);
+            self.broadcasts
+                .range_mut(index + 1..)
+                .for_each(|later| later.follow_members(&members, routes, output));
         }
     }
 }

@@ -76,6 +76,37 @@ fn members_of_a_stopped_relay_get_the_block_despite_a_quorum_and_the_next_one_at
     assert_eq!(network.list_repliers(LEADER).len(), 98);
 }
 
+#[test]
+fn members_that_move_get_all_open_blocks_in_order() {
+    let mut network = Network::new(100, 1);
+    network.propose_block(LEADER, build_rank(1));
+    let relay = network.list_transfers("bundle")[0].1;
+    set_hostile_relays(&mut network, [relay].into());
+    let (start_time, members) = (network.now, network.list_members(LEADER));
+    network.deliveries.clear();
+    // The retry of step 2 is due between steps 3 and 4, and that of step 3 after step 4.
+    for (step, time_ms) in [(2, 0), (3, 40), (4, 60)] {
+        network.now = start_time + std::time::Duration::from_millis(time_ms);
+        network.layers.get_mut(&LEADER).unwrap().handle_timer(network.now, |_| false);
+        network.send_envelopes(
+            LEADER,
+            members.iter().map(|&member| build_proposal(build_rank(step), member)).collect(),
+        );
+    }
+    network.finish_round();
+    for member in members.into_iter().filter(|&member| member != relay) {
+        let messages = network
+            .deliveries
+            .iter()
+            .filter(|delivery| delivery.1 == member)
+            .map(|delivery| delivery.2.clone());
+        assert!(
+            messages.eq([2, 3, 4].map(|step| build_proposal(build_rank(step), member).message)),
+            "{member}"
+        );
+    }
+}
+
 /// The invariant of the retries: whichever `f` validators are hostile, the origin gets every honest reply exactly once.
 #[test]
 fn every_honest_reply_arrives_once_and_direct_attempts_soon_end_with_a_third_hostile() {
