@@ -581,7 +581,9 @@ impl LeaderMonitor {
         };
         let Some(send_time) = self.prober.get_send_time() else { return Some(late_time.min(final_time)) };
         let periodic_time = late_time.min(final_time).max(send_time + self.compute_probe_interval());
-        let final_time = if self.base_timeout.is_set_by_latest_probe() {
+        // An announced transfer explains a slow probe, and further ones would take its bandwidth.
+        let is_link_full = self.transfer.announcer.get_repeat_time().is_some();
+        let final_time = if self.base_timeout.is_set_by_latest_probe() && !is_link_full {
             final_time.min(send_time + MIN_REMEASURE_INTERVAL)
         } else {
             final_time

@@ -1,5 +1,7 @@
 //! Which traffic raises the transfer timeout, and how long a producer announces it.
 
+use std::collections::VecDeque;
+
 use wildgate_types::{ProbeStatus, VoteData};
 
 use super::*;
@@ -164,6 +166,27 @@ fn probes_that_an_upload_delays_do_not_raise_the_backoff_of_a_partition() {
         fixture.run_turn(MAX_TURN_TIME, build_repeated_upload_state).0
     });
     assert!(turns.iter().all(|turn| (COPY_TIME..2 * COPY_TIME).contains(turn)), "{turns:?}");
+}
+
+#[test]
+fn probe_that_an_announced_upload_delays_is_repeated_only_once_a_second() {
+    let (mut fixture, _) = start_with_interrupted_upload();
+    let (mut open_probes, mut probe_count, mut time) = (VecDeque::new(), 0, Duration::ZERO);
+    while time < COPY_TIME {
+        (time, fixture.now.elapsed) = (time + TIME_STEP, fixture.now.elapsed + TIME_STEP);
+        fixture.producer.sample_upload(fixture.now, |_| build_upload_state(MAX_TURN_TIME - time).0);
+        for envelope in fixture.poll_output().messages {
+            let Message::Probe(probe) = envelope.message else { continue };
+            open_probes.push_back((time + 3 * INTERVAL, probe));
+            probe_count += 1;
+        }
+        if let Some((_, probe)) = open_probes.pop_front_if(|(reply_time, _)| *reply_time <= time) {
+            (0..4).for_each(|sender| {
+                fixture.deliver_probe_status(sender, probe.view, probe.probe_id, ProbeStatus::default())
+            });
+        }
+    }
+    assert_eq!(probe_count, COPY_TIME.as_secs());
 }
 
 #[test]
