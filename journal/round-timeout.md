@@ -68,6 +68,20 @@ With `game`, on the disk, in three runs each. The intervals were 66 or 70 ms on 
 
 No change was aimed at these rows, and the share of each change in them is not known.
 
+## Probes on a full uplink
+
+`test_backlog_never_drains_slow_uplink` began to fail, with 4,000 to 4,500 of 5,000 records/s. The build before all of these changes, the learners and the staggered checks passed three runs of three, with about 5,500.
+**The cause was not found.** With the round timeout and the rule for a predecessor's commit both disabled, the rate was still about 4,500, and a build without the change to the trailing blocks failed too.
+
+The responses and acknowledgements of 12,800 HTTP connections take about half of the link, and its queue drops over a fifth of the packets. Probes left 2.3 times a second, mostly to repeat one that the upload had delayed.
+About one epoch in three began with a leader that received no batch for 1.5 to 2 s, and was deposed after one fast probe.
+
+| Variant | Result | Decision |
+|---|---|---|
+| None | Two runs of two failed, or had not passed after 190 s | |
+| A slow probe is not repeated early while a transfer is announced | Two runs passed in 171 and 176 s, one had not passed after 190 s, and one failed with 4,336 records/s | Kept. So few runs do not prove a gain. |
+| Only the periodic probe leaves then | Four unit tests of the length of turns during transfers fail | No |
+
 ## What stands in the way
 
 At `I` = 70 ms, ordinary blocks have a p99 of 161 ms, slow turns one of 200 ms, and the whole run 183 ms on tmpfs. The rest is in the p99.9:
