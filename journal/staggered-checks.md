@@ -55,3 +55,10 @@ They take about 1.8 ms per validator and round, or 0.06 cores, and are already s
 
 Against `raise_deadlines` with five producers, seed 1 had a p99 of 0.91 s before this change and 1.03 s after it, with a bound of 1 s. That case [already exceeded 1 s](scarce-cores.md#raised-deadlines) in about one seed of five.
 Seeds 2 to 5 had 0.57 to 0.74 s before and 0.61 to 0.66 s after; seed 7 had 1.31 s after, and was not run before. The cause of the difference was not isolated.
+
+## The audit kept the old rule
+
+Before this change, voters always verified the certificate of an epoch's last height, and the audit required that one to be valid. A hostile leader could now commit a forged one there.
+`audit` and `export` then failed on a correct chain, and `retain` removed nothing more. The simulator runs no audit, so only a history check found it, with epochs of 8 blocks and 100 validators.
+
+The audit now treats that height like any other: the commit proof covers it through the hashes. The leaders depend on the committed blocks alone, so nothing else needed that signature.

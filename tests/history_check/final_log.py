@@ -89,8 +89,7 @@ class FinalLog:
             expected = self.committee.network_id.ljust(len(encoded), b"\0")
             require_equal(encoded, expected, "agreement", "the certificate of height 0")
         elif not self.committee.is_certificate_valid(certificate):
-            epoch_end = (parent_rank["view"]["epoch"] + 1) * self.committee.genesis["parameters"]["epoch_length"]
-            is_deferred = certificate["vote"]["height"] != epoch_end and bool(self.committee.list_signers(certificate))
+            is_deferred = bool(self.committee.list_signers(certificate))
             require(is_deferred, "saved", f"the parent certificate of {subject} is invalid")
             self.invalid_deferred_count += 1
 

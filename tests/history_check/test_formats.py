@@ -72,7 +72,7 @@ EXPORT_EDITS: dict[str, tuple[str, Callable[[list[Any]], object]]] = {
     "commit_signature": ("commit proof", lambda lines: get_proof_aggregate(lines).update(signature=G1_GENERATOR)),
     "commit_signers": ("commit proof", lambda lines: get_proof_aggregate(lines).update(signers="0f")),
     "certificate_at_epoch_end": (
-        "parent certificate of height 5",
+        "exported height 5",
         lambda lines: get_block(lines, 5)["parent_certificate"]["aggregate"].update(signature=G1_GENERATOR),
     ),
     "certificate_below_quorum": (

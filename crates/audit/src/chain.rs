@@ -7,7 +7,7 @@ use anyhow::Context as _;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use wildgate_api::{BeaconState, Draw, HeightSummary};
-use wildgate_beacon::{BeaconLedger, DrawRequest, get_epoch_start};
+use wildgate_beacon::{BeaconLedger, DrawRequest};
 use wildgate_consensus::{BlockError, Checkpoint, LightClient, get_schedule_seed};
 use wildgate_types::counts::format_count;
 use wildgate_types::{
@@ -134,7 +134,7 @@ impl VerifiedChain {
             for (((block, attachment), child), result) in window.iter().zip(children).zip(results) {
                 // An invalid signature was altered, unless the next certificate covers the block that carries it.
                 let previous_failure = unconfirmed_failure.take();
-                unconfirmed_failure = chain.check_certificate(child, result.err())?;
+                unconfirmed_failure = chain.check_certificate(result.err())?;
                 let summary =
                     chain.append_block(block, &child.parent_certificate, unconfirmed_failure.is_some());
                 let summary = summary
@@ -146,10 +146,10 @@ impl VerifiedChain {
         Ok(chain)
     }
 
-    /// Returns the failure to report if `child` turns out not to be the block that was committed.
+    /// `error` is that of the next height's certificate. Returns the failure to report if the block that carries it turns
+    /// out not to be the one that was committed.
     fn check_certificate(
         &mut self,
-        child: &Block,
         error: Option<CertificateError>,
     ) -> Result<Option<AuditError>, AuditError> {
         let Some(error) = error else { return Ok(None) };
@@ -159,11 +159,8 @@ impl VerifiedChain {
             Promise::Saved,
             format!("the certificate of height {height} is invalid: {error}"),
         );
-        let parameters = self.get_committee().get_parameters();
-        let vote = &child.parent_certificate.vote;
-        // Voters always check the bitmap, and for the last height of an epoch the signature too.
-        let is_epoch_end = vote.height == get_epoch_start(parameters, vote.rank.view.epoch.get_next());
-        if error != CertificateError::Signature || is_epoch_end {
+        // Voters always check the bitmap, and may defer the check of the signature at any height.
+        if error != CertificateError::Signature {
             return Err(failure);
         }
         self.counts.forged_certificate_count += 1;
