@@ -86,3 +86,27 @@ At 20 ms, these tests of the simulator failed, and were fixed in the product or 
 | `invalid_first_votes_do_not_depose_a_leader` | A bisection takes two checks per share in a run of 16 invalid ones. It deposed 12 of 23 honest leaders. | Runs are checked one by one, and none is deposed. Invalid shares that are spread evenly still cost a full search. |
 | `silent_leaders_after_a_raised_allowance_keep_the_bounds` and one more | Ignored messages behind each probe kept the base timeout at 115 to 155 ms, and four silent leaders in a row gave a p99 of 1.29 s. The first guess was the allowance, but halving it gave 1.26 s. | The part of a probe's time that such a burst explains counts half. In all networks, that deposed leaders on slow links of 4 validators, so it grows with their count. |
 | `five_producers_keep_the_bounds`, two tests of bursts and restarts, and two of a beacon outage on one core | The model's block cost 1.7 to 2.2 times the real one, and its leader had no priority. | [A new calibration](simulator-cpu-model.md#the-second-calibration) |
+
+## Results
+
+Runs of 45 s with seeds 1 to 3 on the Xeon, whose other cores and disk were running tests. The new build also has the day's other changes, and the builds did not alternate.
+
+| Case | Interval (ms) | p99 (ms) | p99.9 (ms) | p50 (ms) | Cores | Leader turns |
+|---|---|---|---|---|---|---|
+| `game`, one core, before | 120 | 475, 443, 380 | 486 to 592 | 232 to 238 | 0.63 | 9 to 11 |
+| `game`, one core | 82 | 223, 223, 225 | 262 to 306 | 154 to 156 | 0.59 | 10 to 12 |
+| `game`, 2 cores, before | 60 | 224, 215, 215 | 247 to 490 | 115 to 119 | 0.93 | 15 to 19 |
+| `game`, 2 cores; two seeds | 33 | 104, 104 | 127 | 67 | 1.02 | 26, 27 |
+| `game` with readers, 4 cores | 20 | 72, 88, 81 | 123 to 180 | 42 | 1.94 | 50 to 56 |
+| `mixed`, one core | 82 | 257, 195, 220 | 272 to 407 | 148 | 0.50 | 9 to 12 |
+| `mixed`, 2 cores | 33 | 132, 100, 134 | 123 to 468 | 64 | 0.90 | 25 to 34 |
+| `mixed`, 4 cores | 20 | 192, 59, 79 | 132 to 463 | 39 | 1.30 | 45 to 56 |
+
+`game` meets its goals here, and `mixed` misses them in five of nine runs. The run with 192 ms had a gap of 298 ms that was not traced; its median second had a p99 of 53 ms.
+
+## What stands in the way
+
+- **Two intervals and a round** are 45 ms on 4 cores, which leaves 15 ms of the goal for `mixed`. In a traced run with a p99 of 58 ms, 57% of the slowest 1% met a failed turn and 19% a change of epoch.
+- **The round after a failed turn** can take three to six times the CPU time of an ordinary one, probably because voters that lack the new leader's parent fetch it and verify its certificate, all at once.
+- **The interval follows the count of cores.** A fast core would run well at 55 ms, and a slow one needs 90. The pacer lengthens the interval for a slow round, but never shortens it.
+- **Ignored messages** within the rate limits still raise the base timeout. `bursts_behind_two_probes_keep_the_bounds` exceeds its p99 of 1 s in 2 of 24 seeds, at 1.05 s.

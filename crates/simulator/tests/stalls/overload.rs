@@ -249,7 +249,7 @@ fn bursts_behind_two_probes_keep_the_bounds() {
     check_bursts_behind_two_probes(1);
 }
 
-/// A known issue: about one seed in six exceeds the p99.
+/// A known issue: about one seed in twelve exceeds the p99.
 #[test]
 #[should_panic(expected = "max_p99_latency is 1s")]
 fn bursts_behind_two_probes_keep_the_bounds_for_every_seed() {
