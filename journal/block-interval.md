@@ -96,7 +96,7 @@ Runs of 45 s with seeds 1 to 3 on the Xeon, whose other cores and disk were runn
 | `game`, one core, before | 120 | 475, 443, 380 | 486 to 592 | 232 to 238 | 0.63 | 9 to 11 |
 | `game`, one core | 82 | 223, 223, 225 | 262 to 306 | 154 to 156 | 0.59 | 10 to 12 |
 | `game`, 2 cores, before | 60 | 224, 215, 215 | 247 to 490 | 115 to 119 | 0.93 | 15 to 19 |
-| `game`, 2 cores; two seeds | 33 | 104, 104 | 127 | 67 | 1.02 | 26, 27 |
+| `game`, 2 cores | 33 | 104, 104, 110 | 126 to 134 | 67 | 1.01 | 26 to 32 |
 | `game` with readers, 4 cores | 20 | 72, 88, 81 | 123 to 180 | 42 | 1.94 | 50 to 56 |
 | `mixed`, one core | 82 | 257, 195, 220 | 272 to 407 | 148 | 0.50 | 9 to 12 |
 | `mixed`, 2 cores | 33 | 132, 100, 134 | 123 to 468 | 64 | 0.90 | 25 to 34 |
