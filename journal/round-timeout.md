@@ -70,7 +70,7 @@ No change was aimed at these rows, and the share of each change in them is not k
 
 ## Probes on a full uplink
 
-`test_backlog_never_drains_slow_uplink` began to fail, with 4,000 to 4,500 of 5,000 records/s. The build before all of these changes, the learners and the staggered checks passed three runs of three, with about 5,500.
+`test_backlog_never_drains_slow_uplink` began to fail, with 4,000 to 4,500 of 5,000 records/s. The build before all of these changes, the learners and the staggered checks passed three runs within 160 s, with about 5,500, and had not passed a fourth after 190 s.
 **The cause was not found.** With the round timeout and the rule for a predecessor's commit both disabled, the rate was still about 4,500, and a build without the change to the trailing blocks failed too.
 
 The responses and acknowledgements of 12,800 HTTP connections take about half of the link, and its queue drops over a fifth of the packets. Probes left 2.3 times a second, mostly to repeat one that the upload had delayed.
@@ -80,9 +80,11 @@ About one epoch in three began with a leader that received no batch for 1.5 to 2
 |---|---|---|
 | None | Two runs of two failed, or had not passed after 190 s | |
 | A slow probe is not repeated early while a transfer is announced | Two runs passed in 171 and 176 s, one had not passed after 190 s, and one failed with 4,336 records/s | Kept. So few runs do not prove a gain. |
-| Only the periodic probe leaves then | Four unit tests of the length of turns during transfers fail | No |
+| Only the periodic probe leaves then | Two of five runs passed within 190 s. Four unit tests of the length of turns during transfers fail | No |
 
 ## What stands in the way
+
+With the default interval of 82 ms, `bench` measured a p99 of 283, 231 and 231 ms for `game` on one core and a disk, in runs of 60 s with seeds 1 to 3. The p99.9 was 565, 334 and 337 ms.
 
 At `I` = 70 ms, ordinary blocks have a p99 of 161 ms, slow turns one of 200 ms, and the whole run 183 ms on tmpfs. The rest is in the p99.9:
 
