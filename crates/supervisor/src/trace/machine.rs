@@ -53,6 +53,18 @@ pub(super) struct TracePage {
     pub bytes: Vec<u8>,
 }
 
+impl TracePage {
+    /// A gateway's trace is a third as large as its batches, with which it shares the machine's uplink.
+    pub fn encode_compressed(&self) -> Vec<u8> {
+        let bytes = borsh::to_vec(self).expect("a Vec accepts every write");
+        zstd::bulk::compress(&bytes, 1).expect("the output has room for incompressible input")
+    }
+
+    pub fn decode_compressed(bytes: &[u8]) -> std::io::Result<Self> {
+        borsh::from_slice(&zstd::decode_all(bytes)?)
+    }
+}
+
 /// The entries of one drain.
 struct Chunk {
     watermark_us: u64,

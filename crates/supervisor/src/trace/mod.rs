@@ -238,7 +238,7 @@ impl Supervisor {
             let send_us = get_monotonic_time_us();
             let response = request.send().await.ok()?.error_for_status().ok()?;
             let round_trip_us = Some(send_us..=get_monotonic_time_us());
-            let page = borsh::from_slice(&response.bytes().await.ok()?).ok()?;
+            let page = machine::TracePage::decode_compressed(&response.bytes().await.ok()?).ok()?;
             Some(MachinePage { machine, page, round_trip_us })
         }
     }

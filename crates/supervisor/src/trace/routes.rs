@@ -25,7 +25,7 @@ pub(crate) async fn get_machine_trace(
     State(supervisor): SupervisorExtractor,
     Json(query): Json<PageQuery>,
 ) -> Vec<u8> {
-    borsh::to_vec(&supervisor.environment.trace.read_page(&query)).expect("a Vec accepts every write")
+    supervisor.environment.trace.read_page(&query).encode_compressed()
 }
 
 /// A page starts with a header if it is the first, or follows deleted entries. It is empty only at the trace's end.
