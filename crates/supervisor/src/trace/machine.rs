@@ -54,7 +54,7 @@ pub(super) struct TracePage {
 }
 
 impl TracePage {
-    /// A gateway's trace is a third as large as its batches, with which it shares the machine's uplink.
+    /// A gateway's trace is about as large as its batches, with which it shares the machine's uplink.
     pub fn encode_compressed(&self) -> Vec<u8> {
         let bytes = borsh::to_vec(self).expect("a Vec accepts every write");
         zstd::bulk::compress(&bytes, 1).expect("the output has room for incompressible input")

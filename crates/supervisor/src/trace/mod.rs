@@ -17,7 +17,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use wildgate_control::lock::DirectoryLock;
 use wildgate_control::settings::Settings;
 use wildgate_control::{Effect, FaultRecord, Role};
@@ -47,10 +47,21 @@ const MACHINE_TIMEOUT: Duration = Duration::from_secs(2);
 const SILENT_MACHINE_TIMEOUT: Duration = Duration::from_millis(100);
 /// A request for a page stays open across collections for this long.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A page of this size that arrives below this rate has shared a slow link with a gateway's batches.
+const MIN_PACED_PAGE_BYTES: usize = 32 << 10;
+const SLOW_LINK_BYTES_PER_S: f64 = 500e3;
+/// The next request then waits for this many times the page's transfer, so that the batches come first.
+const PAUSE_PER_TRANSFER_TIME: u32 = 7;
 
 /// Pages of this size are checked at a follower's priority, so that they delay no gateway and no leader. Smaller ones
 /// take microseconds. Larger ones are a backlog, which must not grow until a node's buffer drops entries.
 const LOW_PRIORITY_BYTES: Range<usize> = 32 << 10..2 << 20;
+
+fn compute_pause(byte_count: usize, transfer_time: Duration) -> Duration {
+    let is_slow = byte_count >= MIN_PACED_PAGE_BYTES
+        && transfer_time.as_secs_f64() * SLOW_LINK_BYTES_PER_S > byte_count as f64;
+    if is_slow { transfer_time * PAUSE_PER_TRANSFER_TIME } else { Duration::ZERO }
+}
 
 #[derive(Default)]
 struct PageRequest {
@@ -238,7 +249,9 @@ impl Supervisor {
             let send_us = get_monotonic_time_us();
             let response = request.send().await.ok()?.error_for_status().ok()?;
             let round_trip_us = Some(send_us..=get_monotonic_time_us());
-            let page = machine::TracePage::decode_compressed(&response.bytes().await.ok()?).ok()?;
+            let (start_time, bytes) = (Instant::now(), response.bytes().await.ok()?);
+            sleep(compute_pause(bytes.len(), start_time.elapsed())).await;
+            let page = machine::TracePage::decode_compressed(&bytes).ok()?;
             Some(MachinePage { machine, page, round_trip_us })
         }
     }
@@ -268,5 +281,18 @@ impl Supervisor {
     /// For an event that the coordinator learns of through its control API.
     pub(crate) fn record_event(&self, event: Event) {
         self.trace.events.lock().push((get_monotonic_time_us(), event));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_large_page_on_a_slow_link_causes_a_pause() {
+        let second = Duration::from_secs(1);
+        assert_eq!(compute_pause(200_000, second), 7 * second);
+        assert_eq!(compute_pause(800_000, second), Duration::ZERO);
+        assert_eq!(compute_pause(1_000, second), Duration::ZERO);
     }
 }
