@@ -102,6 +102,20 @@ These searches ran to their end, two or three at a time on the same cores. They 
 The other defects were not searched again, so 25 of 25 is a sum over two versions. With all changes, the correct shop had no failure in the 101 of its 266 schedules that ran
 before an interruption, which start with the periodic ones.
 
+## With the goal's four cores
+
+Five of the shop's defects were searched to the end, one at a time, on 4 cores that also ran compilers at a low priority. Three searches of the tournament did not start, because the checkout lacked the SDK's link in `node_modules`.
+
+| Defect | First failure (s) | Whole search (s) | Faults of each failure's scenario | Failed replays of the first |
+|---|---|---|---|---|
+| `timestamp_in_retry` | 4 | 94 | 1, 1 | 10 of 10 |
+| `five_attempts` | 11 | 122 | 1, 1, 1 | 10 of 10 |
+| `decode_per_chunk` | 9 | 91 | 1 | 10 of 10 |
+| `order_buffer_reset` | 12 | 91 | 1 | 10 of 10 |
+| `resume_at_head` | 15 | 290 | 1, 1, 1, 1, and 10 for a hang | 10 of 10 |
+
+So 11 of 12 scenarios have one fault. In [the manual's trial](manual.md), a model that had read only the guides shrank each of its own app's five bugs to one fault.
+
 ## Still open
 
 - Shrinking starts only after 60% of the time limit, even if a run fails in the first seconds. Ctrl-C before that leaves every failure `undecided`.

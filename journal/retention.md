@@ -35,6 +35,17 @@ The rejected options were reasoned about, and not measured.
 
 ## Measurements
 
+`bench --workload game --duration 1h --retain 10GB` with `scenarios/game.toml` ran twice on 2 cores and a disk. The first run shared its cores with compilers. In both, all 72 million receipts matched, and the audit passed.
+
+| Build, both with an interval of 60 ms | p99 (ms): all; by window of 5 minutes | Memory (MiB): first; last window | Directory at most (MiB) |
+|---|---|---|---|
+| Before the checker's [history was bounded](gateway-one-core.md#the-checkers-memory) | 385; 210 to 807 | 388; 1,197, nearly all of it the supervisor's growth | 7,318 |
+| After | 189; 158 to 186, but 237 in the first window and 340 in the last, in which a build shared its cores | 291; 356, and 313 to 347 in between | 7,227 |
+
+After the first hour, three resumes gave their first receipt in 2.1, 1.9 and 2.2 s. A wiped gateway took 13.7 s, of which 11.4 s fetched and indexed the 4.1 million records that had shards.
+
+### A short run
+
 One run: `hostile` (100 validators, 33 hostile), `retain = "1GB"`, `retry_window = "30s"`, and `wildgate bench --workload game --rate 10000 --duration 330s`, with the directory on tmpfs.
 The network and the generator shared 2 cores of a machine that was otherwise heavily loaded. Removal began after 95 s. There is no run without `retain` to compare with.
 

@@ -71,7 +71,7 @@ No change was aimed at these rows, and the share of each change in them is not k
 ## Probes on a full uplink
 
 `test_backlog_never_drains_slow_uplink` began to fail, with 4,000 to 4,500 of 5,000 records/s. The build before all of these changes, the learners and the staggered checks passed three runs within 160 s, with about 5,500, and had not passed a fourth after 190 s.
-**The cause was not found.** With the round timeout and the rule for a predecessor's commit both disabled, the rate was still about 4,500, and a build without the change to the trailing blocks failed too.
+The deadlines were not the cause. With the round timeout and the rule for a predecessor's commit both disabled, the rate was still about 4,500, and a build without the change to the trailing blocks failed too.
 
 The responses and acknowledgements of 12,800 HTTP connections take about half of the link, and its queue drops over a fifth of the packets. Probes left 2.3 times a second, mostly to repeat one that the upload had delayed.
 About one epoch in three began with a leader that received no batch for 1.5 to 2 s, and was deposed after one fast probe.
@@ -81,6 +81,16 @@ About one epoch in three began with a leader that received no batch for 1.5 to 2
 | None | Two runs of two failed, or had not passed after 190 s | |
 | A slow probe is not repeated early while a transfer is announced | Two runs passed in 171 and 176 s, one had not passed after 190 s, and one failed with 4,336 records/s | Kept. So few runs do not prove a gain. |
 | Only the periodic probe leaves then | Two of five runs passed within 190 s. Four unit tests of the length of turns during transfers fail | No |
+
+The cause showed in the bytes per socket. The gateway's trace has about 300 kB/s, as much as its batches. The coordinator used to fetch it on new connections, which got 0 to 10 kB/s of that link by accident.
+Once it kept its connection, the trace took 56 to 196 kB/s. Two guesses were wrong: a standby's copies (there was no standby), and pages that time out and repeat (the trace advanced).
+
+| Variant | Runs that passed | Their time (s) |
+|---|---|---|
+| Pages are compressed, by a factor of about 2.5 | 5 of 6 | 145 to 296 |
+| And a slow page is followed by a pause of seven times its transfer | 8 of 8 | 138 to 149 | |
+
+The acknowledgements of the generator's TCP keepalives take another fifth of the link while 12,700 requests wait. They are part of the test's load, and stay.
 
 ## What stands in the way
 

@@ -53,3 +53,41 @@ What it shows:
 - **The slowest 1% wait for a hostile leader's proposal.** On one core this run had no failed turn at all: two slow leaders stayed within their deadlines, and set the p99.
 
 So the order of work is: deadlines that follow the measured round instead of the interval, no bursts of checks, less CPU time per block, and then a shorter interval.
+
+## After learners, staggered checks, the round timeout and shorter intervals
+
+Both builds ran in turn for 40 s on an otherwise idle EPYC virtual machine, with seeds 51 to 53 and the two cases side by side. The table has seed 53, in which the host withheld no CPU time.
+The first row has all seeds; the host withheld 6 to 16 core-seconds from each of the other runs. The timing lines raise these figures above those of [the performance page](../docs/performance.md).
+
+| | One core, before | One core, after | 4 cores, before | 4 cores, after |
+|---|---|---|---|---|
+| p99 of the three seeds | 1,512, 2,187, 637 | 809, 539, 376 | 273, 178, 151 | 243, 179, 134 |
+| **p50; p99** | 249; 637 | **180; 376** | 68; 151 | **51; 134** |
+| The floor's round with 69 voters, as the median of the series: CPU time; time to a quorum | | 10.2; 9.9 | | 12.7; 3.8 |
+| **The limit of the p99,** counted as above: without faults; with a failed turn | | **44; 87** | | **25; 51** |
+| The product's block: CPU time of the validators; interval | 54.5; 120 | 44.0; 82 | 57.3; 30 | 44.7; 20 |
+| **A record:** the middle fifth; the slowest 1% | | | | |
+| Waiting for the seal | 67; 68 | 45; 66 | 16; 18 | 12; 14 |
+| Sealing | 7; 7 | 5; 8 | 2; 3 | 1; 2 |
+| Waiting for the proposal | 6; 382 | 5; **112** | 3; 109 | 2; **90** |
+| First round of votes | 42; 118 | 35; **82** | 13; 33 | 10; 16 |
+| Waiting for the next proposal | 75; 12 | 45; 19 | 16; 2 | 9; 10 |
+| Second round of votes | 41; 112 | 34; **90** | 12; 19 | 10; 21 |
+| The leader's report and the gateway's check | 7; 41 | 6; 21 | 4; 10 | 4; 10 |
+| The slowest 1% met: a failed turn; a slow leader; voters' checks or a probe | 85%; 0; 15% | 56%; 0; 44% | 87%; 11%; 2% | 68%; 23%; 0 |
+| **A round:** half, 90% and the last of the honest voters, in the median block | 32, 40, 46 | 25, 30, 39 | 7.1, 11.4, 12.9 | 5.4, 8.6, 9.7 |
+| The same in the p99 block | 214, 263, 318 | 132, 179, 385 | 34, 54, 75 | 15, 30, 46 |
+| **A vote** of the first 90%: computing; sending; on disk | 0.26; 0.03; 0.21 | 0.22; 0.03; 0.24 | 0.22; 0.03; 0.27 | 0.20; 0.03; 0.31 |
+| Waiting for a core; for the leader's send | 35.2; 2.9 | 25.1; 1.7 | 6.0; 1.3 | 4.4; 1.0 |
+| The last 10% waited for a core | 50.1 | 39.0 | 12.1 | 8.7 |
+| **The launch:** half, 90% and the last have voted | 2,124, 2,750, 2,765 | 1,594, 2,647, 2,699 | 573, 648, 655 | 524, 581, 635 |
+
+## What stands in the way
+
+The p99 is 4.3 times its limit on one core, and 2.6 times on four.
+
+- **A block costs four times the floor on this machine, and the votes are only 18 of its 44 ms.** The same build takes 26 to 28 ms on the Xeon, where the one-core p99 is 230 to 280 ms and [the changes were tuned](cost-of-a-vote.md).
+  The other 26 ms have not been profiled on the EPYC. That comes first.
+- **At that cost one core is 82% busy, so every burst queues.** The p99 block takes five to ten times the median one, and both rounds of the slowest records take over twice their usual time.
+  In seed 51 no turn failed, and voters' signature checks were in all of the slowest 1%. Which checks those are is not known; the end of the beacon's outage does not fall into these runs.
+- **On 4 cores, hostile turns are 91% of the slowest 1%,** which wait 90 ms for a proposal. The round timeout has no effect at this interval, since the base timeout is at its minimum.
