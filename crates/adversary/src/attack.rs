@@ -71,14 +71,14 @@ impl<'a> AttackContext<'a> {
         matches!(peer, Peer::Validator(index) if self.hostility.colluders.contains(&index))
     }
 
-    /// The other validators in the order of their next turns, as `(colluders, honest validators)`.
+    /// The other validators in the order of their next views, as `(colluders, honest validators)`.
     pub fn partition_validators(&self) -> (Vec<ValidatorIndex>, Vec<ValidatorIndex>) {
         let successors = self.replica.get_schedule().list_successors(self.replica.get_view().attempt);
         let others = successors.into_iter().filter(|&index| index != self.replica.get_index());
         others.partition(|index| self.hostility.colluders.contains(index))
     }
 
-    /// Whether `envelope` is this leader's timeout for its own view, which would end its turn at once.
+    /// Whether `envelope` is this leader's timeout for its own view, which would end it at once.
     pub fn is_resignation(&self, envelope: &Envelope) -> bool {
         self.is_leader()
             && matches!(&envelope.message, Message::Timeout(timeout) if timeout.view == self.replica.get_view())

@@ -11,15 +11,15 @@ use crate::attack::AttackContext;
 
 #[derive(Default)]
 pub(crate) struct ProducerDeadline {
-    /// `None` outside this validator's turns.
-    turn: Option<(View, CommitDeadline)>,
+    /// `None` outside this validator's views.
+    view_deadline: Option<(View, CommitDeadline)>,
     base_timeout: Duration,
     round_trip: Duration,
     batches: VecDeque<(BatchHeader, PendingBatch)>,
     last_batch_time: Duration,
     congestion: Congestion,
-    /// Of the current turn.
-    allowance: Duration,
+    /// Of the current view.
+    congestion_margin: Duration,
     has_certificate: bool,
     /// The rank of the latest proposal that has arrived.
     latest_rank: Rank,
@@ -49,7 +49,7 @@ impl ProducerDeadline {
     }
 
     /// The parent of `block` commits after now, and its first record arrived before the grandparent's proposal. That is a
-    /// lower bound on the latency, so the estimated allowance costs no turn.
+    /// lower bound on the latency, so the estimated congestion margin costs no view.
     fn record_proposal(&mut self, context: &AttackContext<'_>, block: &Block) {
         let previous_rank = std::mem::replace(&mut self.latest_rank, block.rank);
         if block.parent_certificate.vote.rank != previous_rank || block.rank.view != previous_rank.view {
@@ -62,8 +62,8 @@ impl ProducerDeadline {
         self.arrival_times = [(!block.batches.is_empty()).then_some(context.now), self.arrival_times[0]];
     }
 
-    fn add_allowance(&self, batch: PendingBatch) -> PendingBatch {
-        PendingBatch { start_time: batch.start_time + self.allowance, ..batch }
+    fn add_congestion_margin(&self, batch: PendingBatch) -> PendingBatch {
+        PendingBatch { start_time: batch.start_time + self.congestion_margin, ..batch }
     }
 
     fn insert_batch(&mut self, context: &AttackContext<'_>, header: &BatchHeader) {
@@ -85,20 +85,19 @@ impl ProducerDeadline {
     /// Follows the replica's view and commits.
     pub fn advance_state(&mut self, context: &AttackContext<'_>) {
         let (view, chain) = (context.replica.get_view(), context.replica.get_chain());
-        if self.turn.take_if(|(turn_view, _)| *turn_view != view).is_some() {
+        if self.view_deadline.take_if(|(current_view, _)| *current_view != view).is_some() {
             self.batches.clear();
             self.has_certificate = false;
         }
-        if context.is_leader() && self.turn.is_none() {
-            self.allowance = self
-                .congestion
-                .compute_allowance(get_min_base_timeout(context), self.get_base_timeout(context));
+        if context.is_leader() && self.view_deadline.is_none() {
+            self.congestion_margin =
+                self.congestion.compute_margin(get_min_base_timeout(context), self.get_base_timeout(context));
             let round_timeout = self.congestion.compute_round_timeout(get_min_base_timeout(context));
-            let mut deadline = CommitDeadline::new(view, context.now + self.allowance, round_timeout);
+            let mut deadline = CommitDeadline::new(view, context.now + self.congestion_margin, round_timeout);
             deadline.set_round_trip(self.round_trip);
-            self.turn = Some((view, deadline));
+            self.view_deadline = Some((view, deadline));
         }
-        if let Some((_, deadline)) = self.turn.as_mut().filter(|_| !self.has_certificate)
+        if let Some((_, deadline)) = self.view_deadline.as_mut().filter(|_| !self.has_certificate)
             && context.replica.build_sync_info().highest_certificate.vote.rank.view == view
         {
             deadline.record_certificate(context.now);
@@ -107,8 +106,8 @@ impl ProducerDeadline {
         let is_committed = |header: &BatchHeader| header.number < chain.get_cursor(header.producer).next;
         let base_timeout = self.get_base_timeout(context);
         let oldest = self.batches.iter().find(|(header, _)| is_committed(header));
-        if let Some(oldest) = oldest.map(|&(_, batch)| self.add_allowance(batch))
-            && let Some((_, deadline)) = &mut self.turn
+        if let Some(oldest) = oldest.map(|&(_, batch)| self.add_congestion_margin(batch))
+            && let Some((_, deadline)) = &mut self.view_deadline
         {
             let highest = context.replica.build_sync_info().highest_certificate.vote;
             if highest.rank.view == view && highest.get_committed_height().is_some() {
@@ -122,12 +121,12 @@ impl ProducerDeadline {
 
     /// Each uncommitted batch, with its deadline.
     pub fn list_deadlines(&self, context: &AttackContext<'_>) -> Vec<(&BatchHeader, Duration)> {
-        let Some((_, deadline)) = &self.turn else { return Vec::new() };
+        let Some((_, deadline)) = &self.view_deadline else { return Vec::new() };
         let base_timeout = self.get_base_timeout(context);
         self.batches
             .iter()
             .map(|(header, batch)| {
-                (header, deadline.compute_deadline(self.add_allowance(*batch), base_timeout))
+                (header, deadline.compute_deadline(self.add_congestion_margin(*batch), base_timeout))
             })
             .collect()
     }

@@ -1,4 +1,4 @@
-//! The chain's clock: the round that the writers' headers state, as a function of the blocks alone.
+//! The chain's clock: the round that the producers' headers state, as a function of the blocks alone.
 
 use std::io;
 
@@ -7,7 +7,7 @@ use wildgate_types::{Block, Height, Round};
 
 use crate::{MAX_AGE_PERIOD_COUNT, RoundPolicy};
 
-/// After this many heights without a header no writer is at work, so the clock may be behind.
+/// After this many heights without a header no producer is at work, so the clock may be behind.
 const IDLE_HEIGHT_COUNT: u64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +43,7 @@ impl ChainClock {
     pub fn append_block(&mut self, block: &Block) {
         for clock in block.list_headers().filter_map(|header| header.clock) {
             // A closed round stays closed, whereas a maximum of clock readings would keep one wrong reading for good.
-            // Only a later reading corrects one, since a leader can hold a stopped writer's header for any time.
+            // Only a later reading corrects one, since a leader can hold a stopped producer's header for any time.
             let is_reading = self.policy.get_stated_round(clock).is_some();
             let is_correction =
                 is_reading && clock.round < self.round && clock.verified_height >= self.change_height;

@@ -1,4 +1,4 @@
-//! Decides when a writer may reopen the rounds that a brief step of its clock has closed.
+//! Decides when a producer may reopen the rounds that a brief step of its clock has closed.
 //!
 //! A value needs two of the three operators, so the rounds are not public if two have not followed the step. An operator
 //! that restarts follows it at once and reports only on its present process, so only the reports on a connection

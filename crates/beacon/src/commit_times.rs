@@ -1,4 +1,4 @@
-//! When a writer verified the commits of one writer's draws that have no cutoff yet.
+//! When a producer verified the commits of one producer's draws that have no cutoff yet.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,12 +16,12 @@ pub struct CommitTime {
     pub height: Height,
     /// That of the block at `height`. `None` if release 0.3.0 stored the entry.
     pub block_hash: Option<Digest>,
-    /// The round that was due within `CLOCK_MARGIN_MS` on the writer's wall clock.
+    /// The round that was due within `CLOCK_MARGIN_MS` on the producer's wall clock.
     pub clock_round: Round,
     pub age: Duration,
 }
 
-/// A `CommitTime` whose `age` refers to `reference_time` on the writer's monotonic clock.
+/// A `CommitTime` whose `age` refers to `reference_time` on the producer's monotonic clock.
 #[derive(Clone, Copy)]
 struct CommitEntry {
     commit: CommitTime,

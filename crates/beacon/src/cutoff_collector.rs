@@ -3,7 +3,7 @@
 //! Invariant: an operator stores a round before it signs it, and a cutoff is at least the answers of two operators.
 //!
 //! A query has the age of its commit, so an answer describes the time of the commit, or a later one, however long it
-//! takes. The operators keep that time by the block's hash. So a successor, or a writer that takes over, states the
+//! takes. The operators keep that time by the block's hash. So a successor, or a producer that takes over, states the
 //! same cutoff, and a leader that holds a header changes no flag by committing or dropping it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use wildgate_types::limits::{MAX_CUTOFF_COUNT, MAX_CUTOFF_QUERY_COUNT};
 use wildgate_types::{
-    Cutoff, CutoffQuery, CutoffReply, CutoffRequest, Height, OperatorIndex, Position, ProducerId, Round,
-    RoundRange, WriterClock,
+    Cutoff, CutoffQuery, CutoffReply, CutoffRequest, Height, OperatorIndex, Position, ProducerClock,
+    ProducerId, Round, RoundRange,
 };
 
 use crate::BeaconLedger;
@@ -33,7 +33,7 @@ fn convert_to_ranges(rounds: &BTreeSet<Round>) -> Vec<RoundRange> {
     limit_ranges(rounds.iter().map(|&round| round.into()).collect())
 }
 
-/// One writer's draws without a cutoff in the chain.
+/// One producer's draws without a cutoff in the chain.
 #[derive(Default)]
 struct UncoveredDraws {
     commit_times: CommitTimes,
@@ -103,12 +103,12 @@ impl UncoveredDraws {
 
 pub struct CutoffCollector {
     producer: ProducerId,
-    /// Has each writer with uncovered draws, since this one takes over those of a silent writer.
+    /// Has each producer with uncovered draws, since this one takes over those of a silent producer.
     draws: BTreeMap<ProducerId, UncoveredDraws>,
     lease_holder: Option<ProducerId>,
-    /// Each writer that this process has seen holding the write lease. Such a writer saves draws only as the holder.
+    /// Each producer that this process has seen holding the write lease. Such a producer saves draws only as the holder.
     known_holders: BTreeSet<ProducerId>,
-    /// Those of this writer's earlier process, and the time to which their ages refer.
+    /// Those of this producer's earlier process, and the time to which their ages refer.
     restored_times: Option<(Duration, Vec<CommitTime>)>,
     /// The ledger's height and the clock's round at the last update; `None` if `draws` need one anyway.
     last_update: Option<(Height, Round)>,
@@ -118,7 +118,7 @@ pub struct CutoffCollector {
 }
 
 impl CutoffCollector {
-    /// `commit_times` is the last result of `take_commit_times` in an earlier process of this writer, with ages at `now`.
+    /// `commit_times` is the last result of `take_commit_times` in an earlier process of this producer, with ages at `now`.
     pub fn new(producer: ProducerId, now: Duration, commit_times: Vec<CommitTime>) -> Self {
         Self {
             producer,
@@ -205,7 +205,7 @@ impl CutoffCollector {
 
     pub fn record_reply(&mut self, now: Duration, operator: OperatorIndex, reply: CutoffReply) {
         let Some(draws) = self.draws.get_mut(&reply.producer) else { return };
-        // After a takeover, the writer of the draws may be reconnecting, and its earlier times lower the answers.
+        // After a takeover, the producer of the draws may be reconnecting, and its earlier times lower the answers.
         let is_final = reply.producer == self.producer
             && now
                 .checked_sub(Duration::from_micros(reply.send_time_us))
@@ -242,7 +242,7 @@ impl CutoffCollector {
         }
     }
 
-    /// The cutoffs for a header that this writer will resend until it is committed.
+    /// The cutoffs for a header that this producer will resend until it is committed.
     pub fn take_cutoffs(&mut self) -> Vec<Cutoff> {
         let mut cutoffs: Vec<Cutoff> = Vec::new();
         for (&producer, draws) in &mut self.draws {
@@ -251,7 +251,7 @@ impl CutoffCollector {
                     draws.compute_first_result(self.now)
             {
                 cutoffs.pop_if(|last| (last.producer, last.clock.round) == (producer, round));
-                cutoffs.push(Cutoff { producer, clock: WriterClock { round, verified_height } });
+                cutoffs.push(Cutoff { producer, clock: ProducerClock { round, verified_height } });
                 draws.votes.pop_first();
                 (draws.stated_height, self.last_update) = (verified_height, None);
             }
@@ -259,7 +259,7 @@ impl CutoffCollector {
         cutoffs
     }
 
-    /// The times of this writer's uncovered draws, if there is a new one. The ages refer to the last `poll_requests`.
+    /// The times of this producer's uncovered draws, if there is a new one. The ages refer to the last `poll_requests`.
     pub fn take_commit_times(&mut self) -> Option<Vec<CommitTime>> {
         let draws = self.draws.get(&self.producer)?;
         (self.restored_times.is_none() && std::mem::take(&mut self.has_unsaved_time))

@@ -1,4 +1,4 @@
-//! Derives the cutoff of one writer's draws in one block from the operators' answers.
+//! Derives the cutoff of one producer's draws in one block from the operators' answers.
 
 use std::time::Duration;
 
@@ -40,7 +40,7 @@ pub(crate) enum VoteResult {
 
 pub(crate) struct CutoffVote {
     pub block_hash: Digest,
-    /// Those of the writer's batches with draws in the block.
+    /// Those of the producer's batches with draws in the block.
     pub first_positions: Vec<Position>,
     /// `None` until the rounds of all those batches are known.
     rounds: Option<Vec<RoundRange>>,

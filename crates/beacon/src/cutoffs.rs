@@ -1,6 +1,6 @@
 //! For each saved draw, the latest round that may have been public when it was saved: its *cutoff*.
 //!
-//! A draw whose round is at or below its cutoff is late. With a periodic beacon a writer states the cutoff,
+//! A draw whose round is at or below its cutoff is late. With a periodic beacon a producer states the cutoff,
 //! from the operators' answers after it has verified the draw's commit. No validator's claim enters it.
 
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ use crate::uncovered_batches::{UncoveredBatch, UncoveredBatches};
 pub(crate) struct DrawCutoffs {
     /// The first position of each run of draws with one cutoff. A run usually spans a round.
     runs: PagedMap<Position, Option<Round>>,
-    /// By writer, and never empty. Each has a run of its own, without a cutoff.
+    /// By producer, and never empty. Each has a run of its own, without a cutoff.
     uncovered: BTreeMap<ProducerId, UncoveredBatches>,
     store: Option<Arc<dyn PageStore>>,
 }

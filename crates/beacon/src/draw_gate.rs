@@ -1,4 +1,4 @@
-//! Decides which rounds a writer's new draws may name, and which rounds its headers close on demand.
+//! Decides which rounds a producer's new draws may name, and which rounds its headers close on demand.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -64,7 +64,7 @@ impl DrawGate {
         self.taken_rounds.record_claim(self.closed_round, claim, unix_ms);
     }
 
-    /// The grace period that the next header should request of all writers.
+    /// The grace period that the next header should request of all producers.
     pub fn take_grace_request(&mut self) -> Option<u64> {
         self.taken_rounds.take_grace_request()
     }

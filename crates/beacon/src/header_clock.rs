@@ -1,14 +1,14 @@
-//! The time that a writer states in its headers, and when an idle writer has to state it.
+//! The time that a producer states in its headers, and when an idle producer has to state it.
 
 use std::time::Duration;
 
-use wildgate_types::{Committee, ProducerId, Round, WriterClock};
+use wildgate_types::{Committee, ProducerClock, ProducerId, Round};
 
 use crate::{BeaconLedger, RoundPolicy, get_current_round, get_due_time_ms, get_period_ms};
 
 pub struct HeaderClock {
     policy: RoundPolicy,
-    /// The time after a round's due time in which a writer with a lower index can advance the chain's clock.
+    /// The time after a round's due time in which a producer with a lower index can advance the chain's clock.
     stagger_ms: u64,
     /// That of the last header; `None` in format version 1, whose headers have no clock.
     last_round: Option<Round>,
@@ -16,13 +16,13 @@ pub struct HeaderClock {
 
 impl HeaderClock {
     pub fn new(committee: &Committee, producer: ProducerId) -> Self {
-        // The square root leaves the first writers, which usually run, the time for a commit.
+        // The square root leaves the first producers, which usually run, the time for a commit.
         let squared_stagger_ms = get_period_ms(committee.get_parameters()).pow(2) * u64::from(producer.0)
             / committee.get_genesis().writers.len() as u64;
         Self {
             policy: RoundPolicy::new(committee),
             stagger_ms: squared_stagger_ms.isqrt(),
-            last_round: WriterClock::create_initial(committee).map(|clock| clock.round),
+            last_round: ProducerClock::create_initial(committee).map(|clock| clock.round),
         }
     }
 
@@ -33,10 +33,10 @@ impl HeaderClock {
         ledger: &BeaconLedger,
         unix_ms: u64,
         releasable_round: Round,
-    ) -> Option<WriterClock> {
+    ) -> Option<ProducerClock> {
         let round = self.last_round?.max(ledger.get_due_round(unix_ms)).max(releasable_round);
         self.last_round = Some(round);
-        Some(WriterClock { round, verified_height: ledger.get_height() })
+        Some(ProducerClock { round, verified_height: ledger.get_height() })
     }
 
     /// Lets the next header state `max_round`, although an earlier one may have stated a higher round.
@@ -49,7 +49,7 @@ impl HeaderClock {
         self.last_round.is_some_and(|round| releasable_round > round.max(ledger.get_clock_round()))
     }
 
-    /// The time until the chain's clock needs a header of this writer; `None` if it does not follow the time.
+    /// The time until the chain's clock needs a header of this producer; `None` if it does not follow the time.
     pub fn compute_header_delay(&self, ledger: &BeaconLedger, unix_ms: u64) -> Option<Duration> {
         let (parameters, last_round) = (self.policy.get_time_parameters()?, self.last_round?);
         let (current_round, chain_round) = (get_current_round(parameters, unix_ms), ledger.get_clock_round());

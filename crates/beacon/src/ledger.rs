@@ -139,7 +139,7 @@ impl BeaconLedger {
         self.append_draws(block);
         let shown = match self.format_version {
             FormatVersion::V1 => self.select_round_by_leader_time(block),
-            FormatVersion::V2 => self.select_round_by_writer_clocks(block),
+            FormatVersion::V2 => self.select_round_by_producer_clocks(block),
         };
         if std::mem::replace(&mut self.shown_round, shown) != shown {
             self.transitions.insert_value(self.height, shown);
@@ -173,7 +173,7 @@ impl BeaconLedger {
         }
     }
 
-    fn select_round_by_writer_clocks(&mut self, block: &Block) -> Option<Round> {
+    fn select_round_by_producer_clocks(&mut self, block: &Block) -> Option<Round> {
         self.clock.append_block(block);
         let clock_round = self.clock.get_round();
         self.candidate = self.candidate.max(self.get_latest_round(clock_round).map(|latest| latest.round));
@@ -220,14 +220,14 @@ impl BeaconLedger {
     }
 
     /// The highest round that is due at `unix_ms` or, on demand, closed. After a clock has stepped back it is
-    /// at least the candidate, which two operators and a writer have all seen fall due.
+    /// at least the candidate, which two operators and a producer have all seen fall due.
     pub fn get_due_round(&self, unix_ms: u64) -> Round {
         let Some(clock_round) = self.policy.get_clock_round(unix_ms) else { return self.clock.get_round() };
         let proven_round = self.candidate.filter(|_| self.format_version >= FormatVersion::V2);
         clock_round.max(proven_round.unwrap_or_default())
     }
 
-    /// The round for a new draw of a writer whose gate has `taken_round`.
+    /// The round for a new draw of a producer whose gate has `taken_round`.
     pub fn find_next_draw_round(&self, unix_ms: u64, taken_round: Round) -> Round {
         let first_round = taken_round
             .max(self.get_due_round(unix_ms))
@@ -307,7 +307,7 @@ impl BeaconLedger {
         }
     }
 
-    /// Whether a draw of any writer waits for a header that covers it.
+    /// Whether a draw of any producer waits for a header that covers it.
     pub fn has_uncovered_draw(&self) -> bool {
         !self.cutoffs.get_uncovered_batches().is_empty()
     }

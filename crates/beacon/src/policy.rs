@@ -5,11 +5,11 @@
 use std::time::Duration;
 
 use wildgate_types::limits::MAX_BATCH_BEACON_ENTRY_COUNT;
-use wildgate_types::{BeaconMode, Committee, Parameters, Round, ValidatorIndex, WriterClock};
+use wildgate_types::{BeaconMode, Committee, Parameters, ProducerClock, Round, ValidatorIndex};
 
 use crate::{get_current_round, get_due_time_ms, get_next_draw_round, get_period_ms};
 
-/// How far an honest operator's clock may be ahead of a writer's without a wrong `late` flag.
+/// How far an honest operator's clock may be ahead of a producer's without a wrong `late` flag.
 pub const CLOCK_MARGIN_MS: u64 = 500;
 /// The most rounds by which an on-demand draw may be ahead of the closed round.
 /// On demand a draw closes every round up to its own, so one extreme round would leave none for later draws.
@@ -24,7 +24,7 @@ pub const CHECK_SPREAD_FRACTION: f64 = 0.55;
 /// The time after the check window in which a leader can commit a round.
 const PROPOSAL_TIME_MS: u64 = 200;
 const MIN_OVERDUE_AGE_MS: u64 = 600;
-/// The time in which operators that have published a round on time answer a writer's request for it.
+/// The time in which operators that have published a round on time answer a producer's request for it.
 const ANSWER_TIME_MS: u64 = 750;
 /// On demand: the rounds that can be closed and uncommitted while the operators keep up.
 const PIPELINED_ROUND_COUNT: u64 = 4;
@@ -82,7 +82,7 @@ impl RoundPolicy {
         self.get_clock_round(unix_ms).unwrap_or(Round(u64::MAX))
     }
 
-    /// The lowest round that leaves a new draw the time to reach its writer.
+    /// The lowest round that leaves a new draw the time to reach its producer.
     pub fn get_first_draw_round(&self, unix_ms: u64) -> Round {
         self.get_time_parameters().map_or(Round(1), |parameters| get_next_draw_round(parameters, unix_ms))
     }
@@ -94,12 +94,12 @@ impl RoundPolicy {
     }
 
     /// The highest round that a header closes, or `None` if its clock is a reading of the time.
-    pub fn get_closed_round(&self, clock: WriterClock) -> Option<Round> {
+    pub fn get_closed_round(&self, clock: ProducerClock) -> Option<Round> {
         self.get_time_parameters().is_none().then_some(clock.round)
     }
 
-    /// The highest round that was due by the writer's time, or `None` if its clock is a closure.
-    pub fn get_stated_round(&self, clock: WriterClock) -> Option<Round> {
+    /// The highest round that was due by the producer's time, or `None` if its clock is a closure.
+    pub fn get_stated_round(&self, clock: ProducerClock) -> Option<Round> {
         self.get_time_parameters().map(|_| clock.round)
     }
 
@@ -118,12 +118,12 @@ impl RoundPolicy {
         (self.check_window.as_millis() as u64 + PROPOSAL_TIME_MS).max(MIN_OVERDUE_AGE_MS)
     }
 
-    /// The highest round that a writer requests from the operators. `chain_round` is the chain's clock.
+    /// The highest round that a producer requests from the operators. `chain_round` is the chain's clock.
     pub fn get_overdue_round(&self, unix_ms: u64, chain_round: Round) -> Round {
         self.get_clock_round(unix_ms.saturating_sub(self.get_overdue_age_ms())).unwrap_or(chain_round)
     }
 
-    /// Whether a writer submits `round` without a preview: the validators have had its check window already, or
+    /// Whether a producer submits `round` without a preview: the validators have had its check window already, or
     /// on demand it belongs to no backlog.
     pub fn is_round_on_time(&self, round: Round, unix_ms: u64, ledger: &crate::BeaconLedger) -> bool {
         let Some(parameters) = self.get_time_parameters() else {

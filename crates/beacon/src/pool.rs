@@ -68,7 +68,7 @@ pub struct AttestationPool {
     arrivals: [VecDeque<Round>; OPERATOR_COUNT],
     /// The rounds for which `find_pair` succeeds.
     candidates: BTreeSet<Round>,
-    /// Those of writers' previews and of the caller's own checks, in order of arrival.
+    /// Those of producers' previews and of the caller's own checks, in order of arrival.
     verified_entries: VecDeque<BeaconEntry>,
     next_check_time: Duration,
     misconduct: Vec<Misconduct>,
@@ -165,7 +165,7 @@ impl AttestationPool {
         }
     }
 
-    /// Verifies the entries that a writer is about to submit, and keeps them if all are valid.
+    /// Verifies the entries that a producer is about to submit, and keeps them if all are valid.
     pub fn verify_preview(&mut self, now: Duration, entries: &[BeaconEntry]) {
         if now < self.next_check_time {
             return;

@@ -1,11 +1,11 @@
-//! When a writer closes the on-demand rounds that draws have named.
+//! When a producer closes the on-demand rounds that draws have named.
 //!
-//! A round is *taken* when its first draw leaves a writer's queue: new draws are then given the next one. That writer
+//! A round is *taken* when its first draw leaves a producer's queue: new draws are then given the next one. That producer
 //! closes it a *grace period* later. The period is zero until a draw arrives for a taken round, and then twice that
 //! draw's lateness, so a distant client is refused about once however often others draw.
 //!
-//! If other writers take rounds too, a header requests the period of all of them. This *shared* period starts at the
-//! commit of the header that takes a round, since the other writers offer that round until then.
+//! If other producers take rounds too, a header requests the period of all of them. This *shared* period starts at the
+//! commit of the header that takes a round, since the other producers offer that round until then.
 
 use std::collections::VecDeque;
 
@@ -13,11 +13,11 @@ use wildgate_types::{BatchHeader, Round};
 
 use crate::DRAW_MARGIN_MS;
 
-/// A draw has as long to reach its writer as with a periodic beacon.
+/// A draw has as long to reach its producer as with a periodic beacon.
 pub const MAX_GRACE_MS: u64 = DRAW_MARGIN_MS;
 /// A grace period lasts this long after the last draw that needed half of it.
 const GRACE_LIFETIME_MS: u64 = 5_000;
-/// A writer repeats its request for a shared period at most this often.
+/// A producer repeats its request for a shared period at most this often.
 const REQUEST_INTERVAL_MS: u64 = 1_000;
 
 /// What a committed header states about on-demand rounds.
@@ -66,11 +66,11 @@ impl GracePeriod {
 struct RoundRange {
     first_round: Round,
     last_round: Round,
-    /// When this writer stopped offering them.
+    /// When this producer stopped offering them.
     unix_ms: u64,
-    /// Another writer closes its own.
+    /// Another producer closes its own.
     is_own: bool,
-    /// When this writer saw the commit of its header that takes them.
+    /// When this producer saw the commit of its header that takes them.
     commit_unix_ms: Option<u64>,
 }
 
@@ -83,7 +83,7 @@ pub(crate) struct TakenRounds {
     /// The last request for a shared period, and whether a header has yet to take it.
     requested_grace: GracePeriod,
     has_new_request: bool,
-    /// When another writer last took a round.
+    /// When another producer last took a round.
     foreign_unix_ms: Option<u64>,
 }
 
@@ -127,7 +127,7 @@ impl TakenRounds {
         while self.ranges.pop_front_if(is_obsolete).is_some() {}
     }
 
-    /// The last round of each open range that this writer closes, and the time until then. A range whose shared
+    /// The last round of each open range that this producer closes, and the time until then. A range whose shared
     /// period has not started is left out.
     pub fn list_closure_delays(
         &self,
@@ -158,11 +158,11 @@ impl TakenRounds {
         {
             return;
         }
-        let has_other_writer =
+        let has_other_producer =
             self.foreign_unix_ms.is_some_and(|time| unix_ms.abs_diff(time) <= GRACE_LIFETIME_MS);
         let is_request_due = self.own_grace.duration_ms > self.requested_grace.duration_ms
             || unix_ms.abs_diff(self.requested_grace.unix_ms) >= REQUEST_INTERVAL_MS;
-        if has_other_writer && is_request_due {
+        if has_other_producer && is_request_due {
             (self.requested_grace, self.has_new_request) = (self.own_grace, true);
         }
     }

@@ -1,4 +1,4 @@
-//! One writer's batches with draws that have no cutoff yet. They accumulate while two operators are unreachable.
+//! One producer's batches with draws that have no cutoff yet. They accumulate while two operators are unreachable.
 
 use std::sync::Arc;
 
@@ -7,7 +7,7 @@ use wildgate_types::{Digest, Height, PageStore, PagedMap, Position, Round};
 
 use crate::CommitTime;
 
-/// After this many rounds, any writer gives the cutoff of a draw whose own writer is silent.
+/// After this many rounds, any producer gives the cutoff of a draw whose own producer is silent.
 pub const TAKEOVER_ROUND_COUNT: u64 = 20;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -20,7 +20,7 @@ pub(crate) struct UncoveredBatch {
 }
 
 impl UncoveredBatch {
-    /// Whether any writer whose clock shows `round` gives its cutoff.
+    /// Whether any producer whose clock shows `round` gives its cutoff.
     pub fn is_abandoned(&self, round: Round) -> bool {
         round.0.saturating_sub(self.round.0) >= TAKEOVER_ROUND_COUNT
     }

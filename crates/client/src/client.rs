@@ -121,7 +121,7 @@ impl Client {
             let mut layer =
                 RelayLayer::new(RelayConfig { committee, identity, block_interval, secrets, seed });
             layer.load_secrets();
-            producer.set_turn_start_delay(layer.get_turn_start_delay());
+            producer.set_view_start_delay(layer.get_view_start_delay());
             layer
         });
         let driver = ClientDriver {
@@ -315,7 +315,7 @@ impl Client {
     /// Gets `round` committed once it is due, even if leaders omit it. The client does this by itself
     /// for the draws that it writes.
     pub async fn request_round(&self, round: Round) {
-        // A stopped client has already reported its error to writers.
+        // A stopped client has already reported its error to callers.
         let _ = self.rounds.send(round).await;
     }
 
@@ -350,7 +350,7 @@ impl Client {
         self.queue.wakeup.notify_one();
     }
 
-    /// Gets a receipt without records only if no other writer had ended the tenure `generation` before this call.
+    /// Gets a receipt without records only if no other producer had ended the tenure `generation` before this call.
     pub fn confirm_lease(&self, generation: u64) -> Result<SharedReceipt, WriteError> {
         let (reply, receipt) = SharedReceipt::create_channel();
         self.queue.writes.lock().push_lease_confirmation(generation, reply)?;
@@ -358,7 +358,7 @@ impl Client {
         Ok(receipt)
     }
 
-    /// Gets the commit of `height`, which another writer has verified, without the usual deferral and polling interval.
+    /// Gets the commit of `height`, which another producer has verified, without the usual deferral and polling interval.
     pub fn request_commit(&self, height: Height) {
         let mut writes = self.queue.writes.lock();
         if writes.awaited_height < height {

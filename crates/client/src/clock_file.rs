@@ -15,7 +15,7 @@ use rustix::time::{ClockId, clock_gettime};
 use wildgate_node::boot_id::get_boot_id;
 use wildgate_node::data_dir::sync_parent_directories;
 use wildgate_producer::CommitTime;
-use wildgate_types::{Digest, Height, WriterClock, encode_value, hash_parts};
+use wildgate_types::{Digest, Height, ProducerClock, encode_value, hash_parts};
 
 const FORMAT_VERSION: u32 = 3;
 /// Bounds the fsyncs under a stream of draws.
@@ -45,7 +45,7 @@ fn read_monotonic_time_us() -> u64 {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct StoredCommit {
-    clock: WriterClock,
+    clock: ProducerClock,
     block_hash: Option<Digest>,
     /// On the monotonic clock. `u64::MAX` if it is unknown, which gives an age of 0.
     time_us: u64,
@@ -75,14 +75,14 @@ impl ClockFile {
 
     /// `None` if `bytes` are damaged, of another network or of a later version.
     fn decode_commits(&self, bytes: &[u8]) -> Option<Vec<StoredCommit>> {
-        let entries: Vec<(WriterClock, Option<Digest>)> = match u32::deserialize(&mut &bytes[..]).ok()? {
+        let entries: Vec<(ProducerClock, Option<Digest>)> = match u32::deserialize(&mut &bytes[..]).ok()? {
             1 => self
-                .decode_content::<Vec<WriterClock>>(bytes)?
+                .decode_content::<Vec<ProducerClock>>(bytes)?
                 .into_iter()
                 .map(|clock| (clock, None))
                 .collect(),
             2 => {
-                let entries = self.decode_content::<Vec<(WriterClock, Option<Digest>, Height)>>(bytes)?;
+                let entries = self.decode_content::<Vec<(ProducerClock, Option<Digest>, Height)>>(bytes)?;
                 entries.into_iter().map(|(clock, block_hash, _)| (clock, block_hash)).collect()
             }
             FORMAT_VERSION => {
@@ -124,7 +124,7 @@ impl ClockFile {
     pub(crate) fn write_commit_times(&self, times: &[CommitTime]) -> io::Result<()> {
         let now_us = read_monotonic_time_us();
         let convert_time = |&CommitTime { height, block_hash, clock_round, age }: &CommitTime| StoredCommit {
-            clock: WriterClock { round: clock_round, verified_height: height },
+            clock: ProducerClock { round: clock_round, verified_height: height },
             block_hash,
             time_us: now_us.saturating_sub(age.as_micros() as u64),
         };
@@ -183,7 +183,7 @@ mod tests {
     fn versions_1_and_2_are_read_with_age_zero() {
         let directory = tempfile::tempdir().unwrap();
         let file = open_file(&directory, 1);
-        let clock = WriterClock { round: COMMIT.clock_round, verified_height: COMMIT.height };
+        let clock = ProducerClock { round: COMMIT.clock_round, verified_height: COMMIT.height };
         file.file.write_all_at(&file.encode_content(1, &vec![clock]), 0).unwrap();
         assert_eq!(open_file(&directory, 1).list_commit_times(), [CommitTime { block_hash: None, ..COMMIT }]);
         file.file

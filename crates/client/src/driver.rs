@@ -33,7 +33,7 @@ pub(crate) type SealObserver = Box<dyn Fn(&[Request], &SealedPayload) + Send + S
 
 type Reply = ReceiptSender;
 
-/// Writers append here directly, so that the client's task wakes per batch and not per request.
+/// Callers append here directly, so that the client's task wakes per batch and not per request.
 pub(crate) struct SharedQueue {
     pub writes: Mutex<WriteQueue<Reply>>,
     pub wakeup: Notify,

@@ -133,7 +133,7 @@ impl ChainState {
         self.cursors.get(producer.to_usize()).copied().unwrap_or_default()
     }
 
-    /// The writer that holds the write lease, and the number of its next batch.
+    /// The producer that holds the write lease, and the number of its next batch.
     pub fn find_lease_holder(&self) -> Option<(ProducerId, BatchNumber)> {
         let (index, cursor) = (0..).zip(&self.cursors).find(|(_, cursor)| cursor.holds_lease)?;
         Some((ProducerId(index), cursor.next))

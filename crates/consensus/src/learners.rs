@@ -16,9 +16,9 @@ use crate::signed_proposal::SignedProposal;
 use crate::signer_history::SignerHistory;
 use crate::view::count_remaining_blocks;
 
-/// A turn's first blocks go to all validators, whose votes show which of them answer.
+/// A view's first blocks go to all validators, whose votes show which of them answer.
 const FULL_STEP_COUNT: u32 = 3;
-/// The learners become voters again over a turn's last blocks, so that none lacks the next leader's parent.
+/// The learners become voters again over a view's last blocks, so that none lacks the next leader's parent.
 const RAMP_BLOCK_COUNT: usize = 4;
 /// Beyond a quorum, one voter is asked for each this many validators, so that a few slow ones delay no certificate.
 const MARGIN_DIVISOR: usize = 25;
@@ -26,9 +26,9 @@ const MARGIN_DIVISOR: usize = 25;
 pub(crate) const MIN_LEARNER_NETWORK_SIZE: usize = 50;
 /// A voter is replaced once it has left more requests in a row unanswered.
 const MAX_MISSED_COUNT: u8 = 2;
-/// After this many blocks with late votes, a turn has no learners. That bounds the delay by voters that stop in turn.
+/// After this many blocks with late votes, a view has no learners. That bounds the delay by voters that stop in turn.
 const MAX_FALLBACK_COUNT: u32 = 8;
-/// Votes are late after this multiple of the median voting time of the turn's first blocks. Hostile voters could raise
+/// Votes are late after this multiple of the median voting time of the view's first blocks. Hostile voters could raise
 /// that of later blocks step by step.
 const FALLBACK_FACTOR: f64 = 1.5;
 /// A voter is late after this multiple of the time by which half of the voters have answered. Hostile ones are too few to

@@ -26,7 +26,7 @@ pub struct LightClient {
     chain: ChainState,
     view: View,
     leader: Option<ValidatorIndex>,
-    /// The previous epoch's last view and its leader, while that leader is finishing its turn.
+    /// The previous epoch's last view and its leader, while that leader is finishing its view.
     outgoing: Option<(View, ValidatorIndex)>,
     /// Proves `view`, unless that is known only from trusted blocks.
     sync_info: SyncInfo,
@@ -47,7 +47,7 @@ impl LightClient {
         &self.chain
     }
 
-    /// The highest view that a verified certificate proves, unless the previous leader is finishing its turn.
+    /// The highest view that a verified certificate proves, unless the previous leader is finishing its view.
     pub fn get_view(&self) -> View {
         self.outgoing.map_or(self.view, |(view, _)| view)
     }
@@ -79,11 +79,11 @@ impl LightClient {
     }
 
     /// Stops waiting for an outgoing leader. Returns `false` if there is none.
-    pub fn end_outgoing_turn(&mut self) -> bool {
+    pub fn end_outgoing_view(&mut self) -> bool {
         self.outgoing.take().is_some()
     }
 
-    /// Call after each report. An outgoing leader's turn ends once it has stopped leading or its successor has started.
+    /// Call after each report. An outgoing leader's view ends once it has stopped leading or its successor has started.
     pub fn record_reporter(&mut self, sender: ValidatorIndex, is_leading: bool) {
         let is_successor = self.leader == Some(sender);
         self.outgoing

@@ -18,10 +18,10 @@ use crate::timing::{BURST_BLOCK_COUNT, RETRANSMISSION_INTERVAL};
 
 /// In grace periods: how long votes may still arrive after a refusal.
 const REFUSAL_FACTOR: u32 = 2;
-/// Until the second copy of the empty block that follows failed views. While no vote is late, a producer ends such a turn
-/// before `RETRANSMISSION_INTERVAL`. A vote that only this copy brings is late, so later turns have time for more copies.
+/// Until the second copy of the empty block that follows failed views. While no vote is late, a producer ends such a view
+/// before `RETRANSMISSION_INTERVAL`. A vote that only this copy brings is late, so later views have time for more copies.
 const EARLY_RESEND_INTERVAL: Duration = Duration::from_millis(300);
-/// Further early copies share this time after that one, so that they too are within the turn.
+/// Further early copies share this time after that one, so that they too are within the view.
 const EARLY_RESEND_WINDOW: Duration = Duration::from_millis(200);
 
 /// These receive each proposal first, as they lead next.
@@ -125,7 +125,7 @@ impl OpenProposal {
         }
     }
 
-    /// Lost votes do not lengthen turns, so the count of early copies grows instead, with the logarithm of the failed views.
+    /// Lost votes do not lengthen views, so the count of early copies grows instead, with the logarithm of the failed views.
     /// With a fixed count, the loss of that many copies would stop commits.
     fn find_early_resend_time(&self, context: &Context) -> Option<Duration> {
         if self.get_parent_certificate().vote.rank.view >= context.view

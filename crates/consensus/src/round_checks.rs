@@ -1,12 +1,12 @@
 //! Verifies beacon entries before a block carries them, at a different time on each validator.
 //!
 //! If all voters verified an entry when its block arrived, that block would take several times as long as others.
-//! So a new round under load, and each preview of a writer, opens a window. Each validator starts its check on idle CPU
+//! So a new round under load, and each preview of a producer, opens a window. Each validator starts its check on idle CPU
 //! time early in that window. Without a result, it checks at its own later time, and the block follows the window.
-//! A preview's writer gets a reply after each check, so it can end the window early.
+//! A preview's producer gets a reply after each check, so it can end the window early.
 //! This changes no vote: a voter verifies whatever it has not.
 //!
-//! Of the operators' rounds only the newest is verified or proposed. Writers submit the older ones that draws need.
+//! Of the operators' rounds only the newest is verified or proposed. Producers submit the older ones that draws need.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -86,7 +86,7 @@ pub(crate) struct RoundChecks {
     window: Option<Window>,
     /// The network counts as loaded until then.
     load_end_time: Duration,
-    /// Each writer's latest preview, until it is verified.
+    /// Each producer's latest preview, until it is verified.
     previews: BTreeMap<ProducerId, (CheckTimes, Vec<BeaconEntry>)>,
 }
 

@@ -27,7 +27,7 @@ impl Schedule {
     }
 
     /// The attempts from `attempt` on that precede the next one of `validator`.
-    pub fn count_turns_before(&self, attempt: u32, validator: ValidatorIndex) -> usize {
+    pub fn count_views_before(&self, attempt: u32, validator: ValidatorIndex) -> usize {
         let (earlier, later) = self.leaders.split_at(attempt as usize % self.leaders.len());
         later.iter().chain(earlier).take_while(|&&leader| leader != validator).count()
     }

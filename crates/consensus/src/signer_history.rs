@@ -8,7 +8,7 @@ use wildgate_types::{Block, ValidatorIndex};
 
 /// The proposals after which a validator that has signed nothing counts as unproven.
 const MEMORY_BLOCK_COUNT: u8 = 64;
-/// The same in a network with learners, which sign nothing for a turn. A signer that turns hostile is then trusted longer.
+/// The same in a network with learners, which sign nothing for a view. A signer that turns hostile is then trusted longer.
 const LEARNER_MEMORY_BLOCK_COUNT: u8 = 200;
 
 pub(crate) struct SignerHistory {

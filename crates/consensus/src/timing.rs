@@ -83,7 +83,7 @@ impl Timing {
     }
 
     /// Keeps the end of an epoch and the no-commit timeout from interrupting a transfer that takes `timeout`.
-    pub fn extend_turns(
+    pub fn extend_views(
         &mut self,
         now: Duration,
         producer: ProducerId,

@@ -38,7 +38,7 @@ pub(crate) struct RequestIdentity {
 pub(crate) struct SavedRequest {
     pub identity: RequestIdentity,
     pub receipt: Receipt,
-    /// The writer of its batch.
+    /// The producer of its batch.
     pub producer: ProducerId,
 }
 

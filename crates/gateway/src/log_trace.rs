@@ -18,7 +18,7 @@ use crate::state::Gateway;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 /// A write has its position in the trace within this many heartbeats of its commit.
 const TRACE_LAG_HEARTBEAT_COUNT: usize = 20;
-/// Of other writers, after a crash. The holder of a forwarded write saves it in one of its next batches.
+/// Of other producers, after a crash. The holder of a forwarded write saves it in one of its next batches.
 const MAX_FOREIGN_BATCH_COUNT: usize = 256;
 
 pub(crate) struct CommitTracer {

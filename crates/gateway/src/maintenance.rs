@@ -69,7 +69,7 @@ pub(crate) async fn write_log_on_sigterm(gateway: Arc<Gateway>) -> anyhow::Resul
     Ok(gateway.log.get_reader().map_or(Ok(()), |reader| reader.fsync_sealed_data())?)
 }
 
-/// Fetches the batches of other writers, and any that the log has lost: in the last `TAIL_HEIGHT_COUNT` heights if
+/// Fetches the batches of other producers, and any that the log has lost: in the last `TAIL_HEIGHT_COUNT` heights if
 /// `is_tail`, and otherwise below them.
 pub(crate) async fn fetch_missing_payloads(gateway: Arc<Gateway>, is_tail: bool) {
     loop {

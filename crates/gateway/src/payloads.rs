@@ -181,7 +181,7 @@ impl PayloadStore {
     }
 }
 
-/// Adds the payloads of other writers' empty batches, such as fences, which then need no fetch.
+/// Adds the payloads of other producers' empty batches, such as fences, which then need no fetch.
 pub(crate) fn add_empty_payloads(commit: &mut Commit, empty: &SealedPayload) {
     let headers = commit.segment.blocks.iter().flat_map(Block::list_headers);
     for (header, payload) in headers.zip(commit.payloads.iter_mut().flatten()) {

@@ -128,7 +128,7 @@ impl LogSource for Gateway {
         Box::pin(self.skipped_rounds.fetch_signature(round))
     }
 
-    /// The client tracks its own draws, whereas the writer of another may have stopped for good.
+    /// The client tracks its own draws, whereas the producer of another may have stopped for good.
     fn request_round(&self, round: Round) {
         self.client.try_request_round(round);
     }

@@ -1,4 +1,4 @@
-//! Gives the client the rounds of all writers' stored draws, which it keeps only in memory, and only up to a limit.
+//! Gives the client the rounds of all producers' stored draws, which it keeps only in memory, and only up to a limit.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,7 +43,7 @@ pub(crate) async fn request_stored_rounds(gateway: Arc<Gateway>) {
 }
 
 /// A gateway without a full copy fetches the latest blocks with draws, which requests their rounds. Those draws then
-/// become ready even if their writers stop. It leaves out the blocks from before it was readable.
+/// become ready even if their producers stop. It leaves out the blocks from before it was readable.
 async fn fetch_new_draws(gateway: Arc<Gateway>) {
     while gateway.chain_index.read_readiness().check_readable().is_err() {
         tokio::time::sleep(POLL_INTERVAL / 10).await;

@@ -8,7 +8,7 @@ use anyhow::Result;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use wildgate_node::data_dir::{read_json_up_to_version, remove_file};
-use wildgate_types::{Digest, Round, RoundRange, WriterClock};
+use wildgate_types::{Digest, ProducerClock, Round, RoundRange};
 
 use crate::LogEntry;
 use crate::signing_log::IMPORT_TIME_US;
@@ -36,7 +36,7 @@ struct ReadingAnchor {
 
 #[derive(Deserialize)]
 struct Reading {
-    clock: WriterClock,
+    clock: ProducerClock,
     /// Release 0.3.0 stored none, so its readings identify no block.
     anchor: Option<ReadingAnchor>,
 }

@@ -6,7 +6,7 @@
 //! On demand, a round is due once a producer has proved the commit of a header that closes it.
 //!
 //! With a periodic beacon, an operator stores each round's number before it signs the round. From that log it tells the
-//! writers which rounds it had signed before a draw's commit, which decides whether the draw is late.
+//! producers which rounds it had signed before a draw's commit, which decides whether the draw is late.
 //!
 //! [`Operator`] has all of the logic and no IO; [`run_operator`] connects it to sockets, a file and the clocks.
 

@@ -25,7 +25,7 @@ use crate::{LogContent, Now, OperatorSigner};
 /// The newest rounds that are published after a stall or a clock jump, newest first. Older ones are served on request.
 pub const MAX_BACKLOG_ROUND_COUNT: u64 = 128;
 /// A round is stored this long before its due time, so that no fsync delays it. It flags the draws that are committed
-/// from then on, which the writers' `CLOCK_MARGIN_MS` flags anyway.
+/// from then on, which the producers' `CLOCK_MARGIN_MS` flags anyway.
 pub const RESERVATION_LEAD_MS: u64 = 400;
 /// The time between requests for a missing partial, and the longest time between timer inputs.
 const RETRY_INTERVAL_MS: u64 = 1_000;

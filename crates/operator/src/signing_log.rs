@@ -1,7 +1,7 @@
-//! An operator's durable order of its signatures and the draws' commits, from which it answers the writers. It has no IO.
+//! An operator's durable order of its signatures and the draws' commits, from which it answers the producers. It has no IO.
 //!
 //! - A round is stored before it is signed: only this module creates the [`StoredRound`] that signing requires.
-//! - A commit's time is stored before a writer gets an answer on it, so that the writer's successor gets no higher one.
+//! - A commit's time is stored before a producer gets an answer on it, so that the sender's successor gets no higher one.
 //! - An operator that has lost its file answers only once it has copied the rounds of both others.
 //!
 //! A *log time* is the machine's uptime in microseconds, plus an offset that puts each boot after all stored times.
@@ -35,7 +35,7 @@ pub(crate) const IMPORT_TIME_US: u64 = 0;
 pub enum LogEntry {
     /// The operator signs none of the rounds before `time_us`, unless an earlier entry has it.
     Rounds { range: RoundRange, time_us: u64 },
-    /// The block was committed by `time_us`. `clock_round` is the lowest in the writers' queries.
+    /// The block was committed by `time_us`. `clock_round` is the lowest in the producers' queries.
     Commit { block_hash: Digest, time_us: u64, clock_round: Round },
     /// The log has every round that the operator has signed.
     Complete,
@@ -216,8 +216,8 @@ impl SigningLog {
         );
     }
 
-    /// `request` must be from a writer's connection. Writers are trusted, so it has no commit proofs.
-    pub fn handle_request(&mut self, uptime: Duration, writer: Peer, request: CutoffRequest) {
+    /// `request` must be from a producer's connection. Producers are trusted, so it has no commit proofs.
+    pub fn handle_request(&mut self, uptime: Duration, sender: Peer, request: CutoffRequest) {
         // The commit of a block implies those of the earlier ones.
         let mut later_record = CommitRecord::UNKNOWN;
         for &CutoffQuery { block_hash, age_us, clock_round, .. } in request.queries.iter().rev() {
@@ -226,7 +226,7 @@ impl SigningLog {
                 .insert_commit(block_hash, later_record.merge_with(CommitRecord { time_us, clock_round }));
         }
         if self.is_complete() && self.queued_requests.len() < MAX_QUEUED_COUNT {
-            self.queued_requests.push((writer, request));
+            self.queued_requests.push((sender, request));
         }
     }
 
@@ -247,9 +247,9 @@ impl SigningLog {
         requests: Vec<(Peer, CutoffRequest)>,
         max_due_round: Round,
     ) -> Vec<(Peer, CutoffReply)> {
-        let build_reply = |(writer, CutoffRequest { producer, send_time_us, queries })| {
+        let build_reply = |(sender, CutoffRequest { producer, send_time_us, queries })| {
             let answers = queries.iter().filter_map(|query| self.answer_query(query)).collect();
-            (writer, CutoffReply { producer, send_time_us, max_due_round, answers })
+            (sender, CutoffReply { producer, send_time_us, max_due_round, answers })
         };
         requests.into_iter().map(build_reply).collect()
     }
@@ -344,7 +344,7 @@ impl SigningLog {
         };
         self.has_write_failed = !is_stored;
         if !is_stored {
-            // The file may end in a partial entry. The operator and the writers request their rounds and answers again.
+            // The file may end in a partial entry. The operator and the producers request their rounds and answers again.
             self.appended_count = None;
             return Vec::new();
         }

@@ -1,6 +1,6 @@
 //! The base timeout: the unit of a producer's deadlines.
 //!
-//! Only probes and failed turns raise it. The time that a leader takes can lower it, but never raise it.
+//! Only probes and failed views raise it. The time that a leader takes can lower it, but never raise it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,7 +14,7 @@ const FREE_PROBE_FACTOR: f64 = 0.5;
 /// The base timeout exceeds its minimum by this multiple of a probe's further time.
 const PROBE_FACTOR: f64 = 3.0;
 /// Above this much, that time counts half up to `BaseTimeout::max_burst_time`, without the round trip. Under a lasting
-/// load, the allowance makes up for the rest.
+/// load, the congestion margin makes up for the rest.
 const MIN_BURST_TIME: Duration = Duration::from_millis(10);
 /// What hostile validators can add to a probe on shared cores, with messages that the rate limits admit.
 const BURST_TIME_PER_VALIDATOR: Duration = Duration::from_micros(1_500);
@@ -26,22 +26,22 @@ const PEAK_DECAY_PER_COMMIT: f64 = 0.8;
 /// A longer probe shows an outage or a slow network, and counts only until the next probe or commit.
 const MAX_PEAK: Duration = Duration::from_millis(80);
 
-/// A few hostile leaders in a row are normal, so the backoff starts above this count of recent failed turns.
+/// A few hostile leaders in a row are normal, so the backoff starts above this count of recent failed views.
 const FREE_FAILURE_COUNT: f64 = 3.5;
-/// Each further one adds a quarter, up to this much, so the backoff grows with the root of the time that turns fail.
+/// Each further one adds a quarter, up to this much, so the backoff grows with the root of the time that views fail.
 const MAX_BACKOFF_STEP: Duration = Duration::from_millis(500);
-/// Above this backoff, and above the next factor times the slowest reply, turns most likely fail because of a partition
+/// Above this backoff, and above the next factor times the slowest reply, views most likely fail because of a partition
 /// among the validators. No deadline helps then, and a faulty leader would use all of it after the heal.
 pub(crate) const MAX_UNEXPLAINED_BACKOFF: Duration = Duration::from_millis(500);
-/// Well above `PROBE_FACTOR`, which a turn on a slow network can miss.
+/// Well above `PROBE_FACTOR`, which a view on a slow network can miss.
 const REPLY_BACKOFF_FACTOR: u32 = 8;
 /// A hostile validator chooses the delay of its reply, so a reply counts up to this much unless a quorum was as slow.
 const MAX_SINGLE_REPLY: Duration = Duration::from_millis(150);
-/// The step from there on, while a longer turn may help.
+/// The step from there on, while a longer view may help.
 const SLOW_BACKOFF_STEP: Duration = Duration::from_millis(10);
 /// If one vote has a delay, another may need this multiple of it, such as for a further retransmission.
 const DELAY_BACKOFF_FACTOR: u32 = 4;
-/// The growth of the vote backoff per failed turn, and its limit as a multiple of the slowest reply, proposal or vote.
+/// The growth of the vote backoff per failed view, and its limit as a multiple of the slowest reply, proposal or vote.
 const VOTE_BACKOFF_FACTOR: f64 = 1.5;
 /// Of that count with each commit, and of the backoff with each early one.
 const DECAY_PER_COMMIT: f64 = 0.9;
@@ -60,15 +60,15 @@ pub(crate) struct BaseTimeout {
     slowest_reply: Duration,
     failure_count: f64,
     backoff: Duration,
-    /// The part of `backoff` that failed turns have added. The rest is from the probe at a failure.
+    /// The part of `backoff` that failed views have added. The rest is from the probe at a failure.
     step_sum: Duration,
-    /// Like `backoff`, but only for the turns whose proposal may have reached a quorum. It grows geometrically.
+    /// Like `backoff`, but only for the views whose proposal may have reached a quorum. It grows geometrically.
     vote_backoff: Duration,
-    /// The value of `vote_backoff` before the current turn restored it.
+    /// The value of `vote_backoff` before the current view restored it.
     previous_vote_backoff: Option<Duration>,
-    /// Between validators: the highest value that any has reported since the last failed turn, cut to the latency of each later commit.
+    /// Between validators: the highest value that any has reported since the last failed view, cut to the latency of each later commit.
     proposal_delay: Duration,
-    /// The `proposal_delay` of each of the latest failed turns, the newest first.
+    /// The `proposal_delay` of each of the latest failed views, the newest first.
     earlier_proposal_delays: VecDeque<Duration>,
     /// The block interval that leaders keep for some producer's transfer.
     transfer_interval: Duration,
@@ -148,8 +148,9 @@ impl BaseTimeout {
         self.failure_count += 1.0;
         if self.failure_count > FREE_FAILURE_COUNT {
             let value = self.get_value();
-            let is_explained = value < MAX_UNEXPLAINED_BACKOFF.max(self.slowest_reply * REPLY_BACKOFF_FACTOR);
-            let step = if is_explained {
+            let is_below_backoff_limit =
+                value < MAX_UNEXPLAINED_BACKOFF.max(self.slowest_reply * REPLY_BACKOFF_FACTOR);
+            let step = if is_below_backoff_limit {
                 MAX_BACKOFF_STEP.min(value / 4)
             } else if value < max_backoff {
                 SLOW_BACKOFF_STEP
@@ -174,7 +175,7 @@ impl BaseTimeout {
         }
     }
 
-    /// A new or idle producer has not counted `failed_view_count` views. If it began with short turns, each such producer
+    /// A new or idle producer has not counted `failed_view_count` views. If it began with short views, each such producer
     /// would repeat the growth of the vote backoff. More than `f` validators must state `proven_delay`. A delay that
     /// fewer state counts up to a block interval per failed view, which those views have already taken.
     pub fn restore_vote_backoff(&mut self, failed_view_count: u32, proven_delay: Duration) {
@@ -186,9 +187,9 @@ impl BaseTimeout {
         }
     }
 
-    /// Validators also state delays during a partition that no timeout ends. So a restored vote backoff outlasts its turn
-    /// only if that turn `may_have_late_votes`, like one that raises it.
-    pub fn end_turn(&mut self, may_have_late_votes: bool) {
+    /// Validators also state delays during a partition that no timeout ends. So a restored vote backoff outlasts its view
+    /// only if that view `may_have_late_votes`, like one that raises it.
+    pub fn end_view(&mut self, may_have_late_votes: bool) {
         if let Some(previous) = self.previous_vote_backoff.take().filter(|_| !may_have_late_votes) {
             self.vote_backoff = self.vote_backoff.min(previous);
         }
@@ -203,7 +204,7 @@ impl BaseTimeout {
         self.earlier_proposal_delays.iter().copied().fold(self.proposal_delay, Duration::max)
     }
 
-    /// The longest backoff that a turn's first certificate may need. A late vote raises it on arrival, and a lost one does not.
+    /// The longest backoff that a view's first certificate may need. A late vote raises it on arrival, and a lost one does not.
     pub fn compute_certificate_backoff(&self) -> Duration {
         self.find_longest_delay() * DELAY_BACKOFF_FACTOR
     }
@@ -212,8 +213,8 @@ impl BaseTimeout {
         self.proposal_delay = self.proposal_delay.max(proposal_delay);
     }
 
-    /// Call after each failed turn. Reports depend on the leader, so a delay counts until it has not recurred in
-    /// `leader_count` such turns.
+    /// Call after each failed view. Reports depend on the leader, so a delay counts until it has not recurred in
+    /// `leader_count` such views.
     pub fn expire_proposal_delays(&mut self, leader_count: usize) {
         self.earlier_proposal_delays.push_front(std::mem::take(&mut self.proposal_delay));
         self.earlier_proposal_delays.truncate(leader_count);

@@ -36,7 +36,7 @@ struct UnsentBatch {
 pub(crate) struct Batcher<Reply> {
     pub pacer: SealPacer,
     allow_forced_draws: bool,
-    /// See `compute_writer_spacing`.
+    /// See `compute_producer_spacing`.
     pub spacing: Duration,
     unsent_batches: VecDeque<UnsentBatch>,
     sealed_batches: VecDeque<SealedWrites<Reply>>,

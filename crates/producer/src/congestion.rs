@@ -1,7 +1,7 @@
 //! The extra time that a leader gets while commits are slow.
 //!
 //! On saturated cores a probe often passes the queues that a block waits in, so the base timeout is too short.
-//! A turn's allowance is fixed when it starts, so no leader can raise its own.
+//! A view's congestion margin is fixed when it starts, so no leader can raise its own.
 
 use std::time::Duration;
 
@@ -9,8 +9,8 @@ use crate::round_timeout::RoundTimeout;
 
 /// A commit latency of up to this many block intervals shows a quiet machine.
 const FREE_LATENCY_FACTOR: f64 = 3.0;
-/// The allowance is this share of the mean latency above that,
-const ALLOWANCE_FACTOR: f64 = 0.7;
+/// The congestion margin is this share of the mean latency above that,
+const MARGIN_FACTOR: f64 = 0.7;
 /// to which a commit contributes at most this much.
 const MAX_EXCESS: Duration = Duration::from_millis(300);
 /// Of the latest commit in the mean.
@@ -33,10 +33,10 @@ impl Congestion {
     }
 
     /// The excess of `base_timeout` over `block_interval` does not count, since each deadline has it at least once.
-    pub fn compute_allowance(&self, block_interval: Duration, base_timeout: Duration) -> Duration {
+    pub fn compute_margin(&self, block_interval: Duration, base_timeout: Duration) -> Duration {
         self.mean_latency
             .saturating_sub(block_interval.mul_f64(FREE_LATENCY_FACTOR - 1.0) + base_timeout)
-            .mul_f64(ALLOWANCE_FACTOR)
+            .mul_f64(MARGIN_FACTOR)
     }
 }
 
@@ -46,26 +46,26 @@ mod tests {
 
     const INTERVAL: Duration = Duration::from_millis(30);
 
-    fn measure_allowance_ms(latency_ms: u64, commit_count: usize) -> u128 {
+    fn measure_margin_ms(latency_ms: u64, commit_count: usize) -> u128 {
         let mut congestion = Congestion::default();
         (0..commit_count).for_each(|_| congestion.record_commit(Duration::from_millis(latency_ms), INTERVAL));
-        congestion.compute_allowance(INTERVAL, INTERVAL).as_millis()
+        congestion.compute_margin(INTERVAL, INTERVAL).as_millis()
     }
 
     #[test]
-    fn only_many_slow_commits_give_an_allowance_and_it_is_bounded() {
-        assert_eq!(measure_allowance_ms(90, 200), 0);
-        assert_eq!(measure_allowance_ms(60_000, 3), 0);
-        assert_eq!(measure_allowance_ms(190, 200), 69);
-        assert_eq!(measure_allowance_ms(60_000, 200), 209);
+    fn only_many_slow_commits_give_a_congestion_margin_and_it_is_bounded() {
+        assert_eq!(measure_margin_ms(90, 200), 0);
+        assert_eq!(measure_margin_ms(60_000, 3), 0);
+        assert_eq!(measure_margin_ms(190, 200), 69);
+        assert_eq!(measure_margin_ms(60_000, 200), 209);
     }
 
     #[test]
-    fn raised_base_timeout_counts_once_against_the_allowance() {
+    fn raised_base_timeout_counts_once_against_the_congestion_margin() {
         let congestion = Congestion { mean_latency: 3 * INTERVAL + Duration::from_millis(200) };
-        let allowances = [0, 100, 300].map(|excess_ms| {
-            congestion.compute_allowance(INTERVAL, INTERVAL + Duration::from_millis(excess_ms)).as_millis()
+        let margins = [0, 100, 300].map(|excess_ms| {
+            congestion.compute_margin(INTERVAL, INTERVAL + Duration::from_millis(excess_ms)).as_millis()
         });
-        assert_eq!(allowances, [140, 70, 0]);
+        assert_eq!(margins, [140, 70, 0]);
     }
 }

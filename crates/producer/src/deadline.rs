@@ -13,9 +13,9 @@ use crate::round_timeout::RoundTimeout;
 
 /// In base timeouts, besides a round timeout: from the arrival of a batch's first record.
 pub(crate) const PACING_FACTOR: f64 = 2.0;
-/// The same before a turn's first commit. Its first blocks are not paced, but it may have started on an idle network.
+/// The same before a view's first commit. Its first blocks are not paced, but it may have started on an idle network.
 const FIRST_PACING_FACTOR: f64 = 1.0;
-/// In round timeouts: from the start of a turn to its first certificate.
+/// In round timeouts: from the start of a view to its first certificate.
 const FIRST_CERTIFICATE_FACTOR: f64 = 1.2;
 /// In base timeouts: from there to its first commit.
 const FIRST_COMMIT_FACTOR: f64 = 1.0;
@@ -24,7 +24,7 @@ const BYTES_PER_TIMEOUT: f64 = (1 << 20) as f64;
 /// but for these, which the other factors cover.
 const FREE_BYTES: usize = 256 << 10;
 
-/// After a turn's first commit, for the rest of its backlog and the fsyncs of its commit proofs.
+/// After a view's first commit, for the rest of its backlog and the fsyncs of its commit proofs.
 const INITIAL_SLACK: f64 = 0.7;
 /// The share of the time by which a commit is early that becomes slack.
 const SLACK_GAIN: f64 = 0.25;
@@ -39,30 +39,30 @@ pub struct PendingBatch {
     pub backlog_bytes: usize,
 }
 
-/// The state of one leader's turn.
+/// The state of one leader's view.
 #[derive(Clone, Debug)]
 pub struct CommitDeadline {
-    turn_start_time: Duration,
+    view_start_time: Duration,
     round_timeout: RoundTimeout,
-    follows_failed_turn: bool,
+    follows_failed_view: bool,
     first_certificate_time: Option<Duration>,
-    /// `None` before the turn's first commit. It does not grow with the base timeout, which a coalition can raise.
+    /// `None` before the view's first commit. It does not grow with the base timeout, which a coalition can raise.
     slack: Option<Duration>,
     /// Lateness before this time is already deducted from `slack`.
     last_commit_time: Duration,
-    /// The least base timeout that would have allowed the turn's first certificate and first commit.
+    /// The least base timeout that would have allowed the view's first certificate and first commit.
     start_timeout: Duration,
 }
 
 impl CommitDeadline {
-    pub fn new(view: View, turn_start_time: Duration, round_timeout: RoundTimeout) -> Self {
+    pub fn new(view: View, view_start_time: Duration, round_timeout: RoundTimeout) -> Self {
         Self {
-            turn_start_time,
+            view_start_time,
             round_timeout,
-            follows_failed_turn: view.attempt > 0,
+            follows_failed_view: view.attempt > 0,
             first_certificate_time: None,
             slack: None,
-            last_commit_time: turn_start_time,
+            last_commit_time: view_start_time,
             start_timeout: Duration::ZERO,
         }
     }
@@ -75,10 +75,10 @@ impl CommitDeadline {
         self.start_timeout
     }
 
-    /// Discards the time before `start_time`. Requires a turn without a commit.
-    pub fn restart_turn(&mut self, start_time: Duration) {
+    /// Discards the time before `start_time`. Requires a view without a commit.
+    pub fn restart_view(&mut self, start_time: Duration) {
         self.first_certificate_time = self.first_certificate_time.and(Some(start_time));
-        (self.turn_start_time, self.last_commit_time) = (start_time, start_time);
+        (self.view_start_time, self.last_commit_time) = (start_time, start_time);
     }
 
     pub fn has_certificate(&self) -> bool {
@@ -89,21 +89,21 @@ impl CommitDeadline {
         self.slack.is_some()
     }
 
-    /// A block of this turn has a verified certificate, from which the time for the first commit counts.
+    /// A block of this view has a verified certificate, from which the time for the first commit counts.
     pub fn record_certificate(&mut self, now: Duration) {
-        self.first_certificate_time = Some(now.max(self.turn_start_time));
+        self.first_certificate_time = Some(now.max(self.view_start_time));
     }
 
-    /// An earlier leader has reported a commit during this turn. It earns no slack, but the leader may have to propose
+    /// An earlier leader has reported a commit during this view. It earns no slack, but the leader may have to propose
     /// again on that block, so it has the time of a further certificate.
     pub fn record_predecessor_commit(&mut self, now: Duration) {
         self.record_certificate(now);
     }
 
-    /// It is `base_timeout` until the first commit after a failed turn, which can leave a backlog and certificates that
+    /// It is `base_timeout` until the first commit after a failed view, which can leave a backlog and certificates that
     /// every voter must verify. It also is after a first certificate, since the blocks from there on may be paced.
     pub fn compute_round_timeout(&self, base_timeout: Duration) -> Duration {
-        if !self.has_commit() && (self.follows_failed_turn || self.has_certificate()) {
+        if !self.has_commit() && (self.follows_failed_view || self.has_certificate()) {
             base_timeout
         } else {
             self.round_timeout.compute_value(base_timeout)
@@ -124,14 +124,14 @@ impl CommitDeadline {
         let transfer_factor = batch.backlog_bytes.saturating_sub(FREE_BYTES) as f64 / BYTES_PER_TIMEOUT;
         let step_time = match self.first_certificate_time {
             Some(time) => time + base_timeout.mul_f64(FIRST_COMMIT_FACTOR),
-            None => self.turn_start_time + round_timeout.mul_f64(FIRST_CERTIFICATE_FACTOR),
+            None => self.view_start_time + round_timeout.mul_f64(FIRST_CERTIFICATE_FACTOR),
         };
         let pacing_factor = if self.has_commit() { PACING_FACTOR } else { FIRST_PACING_FACTOR };
         step_time.max(batch.start_time + base_timeout.mul_f64(pacing_factor) + round_timeout)
             + round_timeout.mul_f64(transfer_factor)
     }
 
-    /// When the leader loses its turn unless `batch` is committed.
+    /// When the leader loses its view unless `batch` is committed.
     pub fn compute_deadline(&self, batch: PendingBatch, base_timeout: Duration) -> Duration {
         self.compute_due_time(batch, base_timeout).max(self.last_commit_time)
             + self.slack.unwrap_or_default().min(base_timeout.mul_f64(MAX_SLACK))
@@ -147,8 +147,8 @@ impl CommitDeadline {
         local_timeout: Duration,
     ) {
         if !self.has_commit() {
-            let certificate_time = self.first_certificate_time.unwrap_or(now.max(self.turn_start_time));
-            self.start_timeout = (certificate_time - self.turn_start_time)
+            let certificate_time = self.first_certificate_time.unwrap_or(now.max(self.view_start_time));
+            self.start_timeout = (certificate_time - self.view_start_time)
                 .div_f64(FIRST_CERTIFICATE_FACTOR)
                 .max(now.saturating_sub(certificate_time).div_f64(FIRST_COMMIT_FACTOR));
         }

@@ -1,4 +1,4 @@
-//! Lets a writer verify several of the leader's reports at once while none of them concerns it.
+//! Lets a producer verify several of the leader's reports at once while none of them concerns it.
 //!
 //! A commit proof costs two pairing checks. With 60 gateways on one machine, checking every proof in each of
 //! them takes more CPU than all validators do. See `journal/many-gateways.md`.
@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use wildgate_types::{Block, ProducerId, Progress, ValidatorIndex};
 
-/// The first two writers verify each report at once, and each further one waits this much longer.
-const DELAY_PER_WRITER: Duration = Duration::from_millis(50);
+/// The first two producers verify each report at once, and each further one waits this much longer.
+const DELAY_PER_PRODUCER: Duration = Duration::from_millis(50);
 const MAX_DELAY: Duration = Duration::from_secs(1);
 
 struct DeferredReport {
@@ -28,7 +28,7 @@ pub(crate) fn list_blocks(progress: &Progress) -> &[Block] {
 
 impl ReportDeferral {
     pub fn new(producer: ProducerId) -> Self {
-        let delay = MAX_DELAY.min(DELAY_PER_WRITER * producer.0.saturating_sub(1).into());
+        let delay = MAX_DELAY.min(DELAY_PER_PRODUCER * producer.0.saturating_sub(1).into());
         Self { delay, deferred: None }
     }
 

@@ -1,6 +1,6 @@
-//! The beacon entries that a writer submits in its headers, where its deadline protects them.
+//! The beacon entries that a producer submits in its headers, where its deadline protects them.
 //!
-//! A block whose entries no voter has verified takes several times as long as another. So the writer first
+//! A block whose entries no voter has verified takes several times as long as another. So the producer first
 //! sends the validators a *preview* of up to a header's entries, and submits them once the validators have verified them.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,13 +14,13 @@ use wildgate_types::{BatchHeader, BeaconEntry, Committee, Height, Message, Produ
 
 use crate::preview::PreviewPacer;
 
-/// A writer holds an entry for this many polls per writer from the first running one to itself, and counts only the
+/// A producer holds an entry for this many polls per producer from the first running one to itself, and counts only the
 /// polls after a commit. Otherwise each of 60 gateways would submit the same one.
-const HELD_POLL_COUNT_PER_WRITER: u32 = 2;
+const HELD_POLL_COUNT_PER_PRODUCER: u32 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
-    /// Other writers have `poll_count` further polls to submit it.
+    /// Other producers have `poll_count` further polls to submit it.
     Held {
         poll_count: u32,
         needs_preview: bool,
@@ -39,7 +39,7 @@ pub(crate) struct EntryQueue {
     /// The verified entries of uncommitted rounds.
     entries: BTreeMap<Round, (Stage, BeaconEntry)>,
     producer: ProducerId,
-    /// The round that each writer's last committed header states as the time.
+    /// The round that each producer's last committed header states as the time.
     stated_rounds: BTreeMap<ProducerId, Round>,
     polled_height: Height,
     /// The `overdue_round` of the last poll.
@@ -71,13 +71,13 @@ impl EntryQueue {
         }
     }
 
-    /// The running writer with the lowest index states each round first, so those below it get no polls. If they are
+    /// The running producer with the lowest index states each round first, so those below it get no polls. If they are
     /// only idle, they still differ from each other.
     fn count_held_polls(&self, ledger: &BeaconLedger) -> u32 {
         let is_current = |round: &Round| round.0.abs_diff(ledger.get_clock_round().0) <= 1;
-        let first_writer = self.stated_rounds.range(..=self.producer).find(|(_, round)| is_current(round));
-        HELD_POLL_COUNT_PER_WRITER
-            * u32::from(self.producer.0 - first_writer.map_or(0, |(writer, _)| writer.0))
+        let first_producer = self.stated_rounds.range(..=self.producer).find(|(_, round)| is_current(round));
+        HELD_POLL_COUNT_PER_PRODUCER
+            * u32::from(self.producer.0 - first_producer.map_or(0, |(first, _)| first.0))
     }
 
     pub fn contains_round(&self, round: Round) -> bool {

@@ -19,7 +19,7 @@ pub(crate) fn list_draw_keys<'a>(records: impl Iterator<Item = &'a Record>) -> V
 }
 
 /// Gives each pending instruction to the first draw on its key, unless a header in flight has used it. Only the holder
-/// of the write lease may call it, because no other writer knows all uses in flight.
+/// of the write lease may call it, because no other producer knows all uses in flight.
 pub(crate) fn assign_outcomes<'a>(
     ledger: &BeaconLedger,
     in_flight: impl Iterator<Item = &'a BatchHeader>,
@@ -35,7 +35,7 @@ pub(crate) fn assign_outcomes<'a>(
             let instruction = ledger.get_pending_outcomes().get(key).filter(|_| used_keys.insert(key))?;
             Some(ForcedOutcome { record_index: Some(*index), ..instruction.clone() })
         })
-        // In earlier releases, several writers together could exceed the limit. An oversized header would never commit.
+        // In earlier releases, several producers together could exceed the limit. An oversized header would never commit.
         .take_while(|forced| {
             byte_count += forced.count_bytes();
             byte_count <= MAX_PENDING_OUTCOME_BYTES

@@ -1,4 +1,4 @@
-//! A writer's protocol, with no IO, clock, threads or channels, so that the simulator runs the same code as
+//! A producer's protocol, with no IO, clock, threads or channels, so that the simulator runs the same code as
 //! the gateway.
 //!
 //! A driver appends requests to a [`WriteQueue`] and passes inputs to the `handle_*` methods of a [`Producer`].

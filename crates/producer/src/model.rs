@@ -77,10 +77,10 @@ impl ChainEvent {
     }
 }
 
-/// Who holds the write lease in the verified chain. A writer's generation identifies one tenure.
+/// Who holds the write lease in the verified chain. A producer's generation identifies one tenure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LeaseState {
-    /// No writer holds it, or another process with this writer's key does.
+    /// No producer holds it, or another process with this producer's key does.
     Vacant,
     Own {
         generation: u64,
@@ -104,7 +104,7 @@ pub struct ClientStatus {
     pub counters: ClientCounters,
     /// Increases when the client has room for due rounds that it had to drop. Its owner then requests all rounds again.
     pub round_rescan_count: u64,
-    /// The cutoff of a draw at this height waits until the client's owner calls `set_batch_rounds`, or another writer states it.
+    /// The cutoff of a draw at this height waits until the client's owner calls `set_batch_rounds`, or another producer states it.
     pub required_payload_height: Option<Height>,
 }
 

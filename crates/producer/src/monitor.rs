@@ -29,7 +29,7 @@ const PROBE_LEAD_FACTOR: f64 = 0.4;
 const MIN_REMEASURE_INTERVAL: Duration = Duration::from_millis(250);
 /// A commit that would be on time with this share of the base timeout lowers the backoff,
 const EARLY_COMMIT_FACTOR: f64 = 0.85;
-/// if the start of its turn would have been on time with this share.
+/// if the start of its view would have been on time with this share.
 const EARLY_START_FACTOR: f64 = 0.72;
 /// The round trips in which TCP's slow start brings an idle connection to a new leader up to speed.
 const SLOW_START_ROUND_TRIP_COUNT: u32 = 4;
@@ -40,12 +40,12 @@ const UNPROVEN_LEADER_FACTOR: u32 = 2;
 /// Probes report at least this part of the vote backoff. A validator waits for eight reported base timeouts, which must
 /// cover the three votes of a first commit after an empty block.
 const REPORTED_BACKOFF_DIVISOR: u32 = 2;
-/// A turn that another node ends has failed here too if it was late for this share of the base timeout. It exceeds the inverse
+/// A view that another node ends has failed here too if it was late for this share of the base timeout. It exceeds the inverse
 /// of the vote backoff's growth, so a producer that is one step ahead of the others does not grow further.
 const SHARED_FAILURE_FACTOR: f64 = 0.75;
 
 /// One leader's time in one view.
-struct Turn {
+struct ViewState {
     view: View,
     leader: ValidatorIndex,
     start_time: Duration,
@@ -53,13 +53,13 @@ struct Turn {
     silent_validators: BTreeSet<ValidatorIndex>,
     deadline: CommitDeadline,
     /// Added to each deadline; see `Congestion`.
-    allowance: Duration,
+    congestion_margin: Duration,
     timeouts: ShareCollector,
     /// The validators that have timed out by themselves.
     timed_out: BTreeSet<ValidatorIndex>,
     reports: ProposalReports,
     min_probe_duration: Duration,
-    /// When more than `f` validators first reported an arriving message of the leader, since the turn's latest commit.
+    /// When more than `f` validators first reported an arriving message of the leader, since the view's latest commit.
     reception_start_time: Option<Duration>,
     /// The certificates that have restarted the deadline, and the height of the last one.
     certificate_count: u32,
@@ -71,12 +71,12 @@ struct Turn {
 pub(crate) struct LeaderMonitor {
     committee: Arc<Committee>,
     base_timeout: BaseTimeout,
-    /// Added to each deadline; see `compute_writer_spacing`.
+    /// Added to each deadline; see `compute_producer_spacing`.
     pub spacing: Duration,
     /// To a quorum, on the wire.
     round_trip: Duration,
-    /// See `Producer::set_turn_start_delay`.
-    pub turn_start_delay: Duration,
+    /// See `Producer::set_view_start_delay`.
+    pub view_start_delay: Duration,
     prober: Prober,
     congestion: Congestion,
     pub transfer: TransferTimer,
@@ -96,8 +96,8 @@ pub(crate) struct LeaderMonitor {
     is_starting: bool,
     /// The validators that have sent an invalid timeout. Their shares are used last, so each costs one search.
     suspects: BTreeSet<ValidatorIndex>,
-    turn: Option<Turn>,
-    /// As of the last `advance_turn`.
+    view_state: Option<ViewState>,
+    /// As of the last `advance_view`.
     next_deadline: Option<Duration>,
 }
 
@@ -106,7 +106,7 @@ impl LeaderMonitor {
         Self {
             base_timeout: BaseTimeout::new(block_interval, committee.get_validator_count()),
             spacing,
-            turn_start_delay: Duration::ZERO,
+            view_start_delay: Duration::ZERO,
             round_trip: Duration::ZERO,
             prober: Prober::new(&committee),
             congestion: Congestion::default(),
@@ -119,7 +119,7 @@ impl LeaderMonitor {
             missed_view_count: None,
             is_starting: true,
             suspects: BTreeSet::new(),
-            turn: None,
+            view_state: None,
             next_deadline: None,
             committee,
         }
@@ -136,7 +136,7 @@ impl LeaderMonitor {
         let value = self.base_timeout.get_value();
         let unproven_limit = self.get_block_interval() * UNPROVEN_LEADER_FACTOR;
         let value = match self.compute_reach() {
-            // No other turn limits the rate of view changes.
+            // No other view limits the rate of view changes.
             ProposalReach::Unproven if self.reach_history.is_every_leader_unproven(&self.committee) => {
                 value.min(unproven_limit.max(MAX_UNEXPLAINED_BACKOFF))
             }
@@ -146,8 +146,10 @@ impl LeaderMonitor {
         };
         // The vote backoff covers the delays of other links than the leader's to this producer.
         let max_reply_age = self.compute_probe_interval() + value.min(self.base_timeout.get_value());
-        let is_silent =
-            self.turn.as_ref().is_some_and(|turn| self.prober.get_reply_age(turn.leader) > max_reply_age);
+        let is_silent = self
+            .view_state
+            .as_ref()
+            .is_some_and(|view_state| self.prober.get_reply_age(view_state.leader) > max_reply_age);
         if is_silent { self.base_timeout.get_measured_value() } else { value }
     }
 
@@ -155,21 +157,23 @@ impl LeaderMonitor {
         self.prober.get_reply_age(validator) <= self.compute_probe_interval() + self.get_block_interval()
     }
 
-    /// Those that answer probes, with any delay. Replies that arrive in bursts count for the turn of each burst.
+    /// Those that answer probes, with any delay. Replies that arrive in bursts count for the view of each burst.
     fn list_responsive_validators(&self) -> impl Iterator<Item = ValidatorIndex> {
         self.committee.list_validators().filter(|&index| {
             self.has_recent_reply(index)
-                || self.turn.as_ref().is_some_and(|turn| {
-                    turn.silent_validators.contains(&index)
-                        && self.prober.get_reply_time(index) >= turn.start_time
+                || self.view_state.as_ref().is_some_and(|view_state| {
+                    view_state.silent_validators.contains(&index)
+                        && self.prober.get_reply_time(index) >= view_state.start_time
                 })
         })
     }
 
     fn compute_reach(&self) -> ProposalReach {
-        match &self.turn {
-            Some(turn) if !turn.deadline.has_certificate() && !turn.deadline.has_commit() => {
-                turn.reports.compute_reach(self.committee.get_fault_limit())
+        match &self.view_state {
+            Some(view_state)
+                if !view_state.deadline.has_certificate() && !view_state.deadline.has_commit() =>
+            {
+                view_state.reports.compute_reach(self.committee.get_fault_limit())
             }
             _ => ProposalReach::PossibleQuorum,
         }
@@ -182,8 +186,8 @@ impl LeaderMonitor {
 
     pub fn set_round_trip(&mut self, round_trip: Duration) {
         (self.round_trip, self.base_timeout.round_trip) = (round_trip, round_trip);
-        if let Some(turn) = &mut self.turn {
-            turn.deadline.set_round_trip(round_trip);
+        if let Some(view_state) = &mut self.view_state {
+            view_state.deadline.set_round_trip(round_trip);
         }
     }
 
@@ -196,11 +200,12 @@ impl LeaderMonitor {
         self.compute_slow_start_time() >= self.base_timeout.get_minimum()
     }
 
-    /// Whether the turn has no commit yet, or `oldest` is due.
-    pub fn is_turn_at_risk(&self, now: Duration, oldest: PendingBatch) -> bool {
-        self.turn.as_ref().is_some_and(|Turn { deadline, .. }| {
+    /// Whether the view has no commit yet, or `oldest` is due.
+    pub fn is_view_at_risk(&self, now: Duration, oldest: PendingBatch) -> bool {
+        self.view_state.as_ref().is_some_and(|ViewState { deadline, .. }| {
             !deadline.has_commit()
-                || deadline.compute_due_time(self.add_allowance(oldest), self.get_base_timeout()) <= now
+                || deadline.compute_due_time(self.add_congestion_margin(oldest), self.get_base_timeout())
+                    <= now
         })
     }
 
@@ -208,60 +213,65 @@ impl LeaderMonitor {
         self.prober.is_open(Duration::from_nanos(probe_id))
     }
 
-    pub fn get_turn(&self) -> Option<(View, ValidatorIndex)> {
-        self.turn.as_ref().map(|turn| (turn.view, turn.leader))
+    pub fn get_view_and_leader(&self) -> Option<(View, ValidatorIndex)> {
+        self.view_state.as_ref().map(|view_state| (view_state.view, view_state.leader))
     }
 
-    /// Whether a block of the current turn has a verified certificate.
+    /// Whether a block of the current view has a verified certificate.
     pub fn has_certificate(&self) -> bool {
-        self.turn.as_ref().is_some_and(|turn| turn.certificate_count > 0)
+        self.view_state.as_ref().is_some_and(|view_state| view_state.certificate_count > 0)
     }
 
     pub fn get_next_deadline(&self) -> Option<Duration> {
         self.next_deadline
     }
 
-    /// Call before the turn of `next_view` starts. The shortest deadline of any producer ends a view, so each must count
+    /// Call before `next_view` starts. The shortest deadline of any producer ends a view, so each must count
     /// the failures that the others declare. `oldest` is the oldest uncommitted batch.
-    pub fn end_turn(&mut self, now: Duration, next_view: View, oldest: Option<PendingBatch>) {
-        let Some(turn) = &self.turn else { return };
-        let is_ended_elsewhere =
-            turn.failure_time.is_none() && next_view.epoch == turn.view.epoch && next_view > turn.view;
+    pub fn end_view(&mut self, now: Duration, next_view: View, oldest: Option<PendingBatch>) {
+        let Some(view_state) = &self.view_state else { return };
+        let is_ended_elsewhere = view_state.failure_time.is_none()
+            && next_view.epoch == view_state.view.epoch
+            && next_view > view_state.view;
         if let Some(count) = &mut self.missed_view_count {
-            let is_turn_missed = is_ended_elsewhere && oldest.is_none();
-            let first_view =
-                View::new(turn.view.epoch, turn.view.attempt.saturating_add(u32::from(!is_turn_missed)))
-                    .max(self.certified_rank.view)
-                    .max(View::new(next_view.epoch, 0))
-                    .min(next_view);
+            let is_view_missed = is_ended_elsewhere && oldest.is_none();
+            let first_view = View::new(
+                view_state.view.epoch,
+                view_state.view.attempt.saturating_add(u32::from(!is_view_missed)),
+            )
+            .max(self.certified_rank.view)
+            .max(View::new(next_view.epoch, 0))
+            .min(next_view);
             *count = count.saturating_add(next_view.attempt - first_view.attempt);
         }
         let base_timeout = self.get_base_timeout().mul_f64(SHARED_FAILURE_FACTOR);
-        let is_late = |batch| turn.deadline.compute_deadline(self.add_allowance(batch), base_timeout) <= now;
+        let is_late = |batch| {
+            view_state.deadline.compute_deadline(self.add_congestion_margin(batch), base_timeout) <= now
+        };
         if is_ended_elsewhere
             && self.compute_reach() == ProposalReach::PossibleQuorum
             && oldest.is_some_and(is_late)
         {
             self.record_failure();
         }
-        self.base_timeout.end_turn(self.may_have_late_votes());
+        self.base_timeout.end_view(self.may_have_late_votes());
     }
 
     /// `leader` has been sent batches since `delivery_time`. Its time starts once their connection is up to speed.
-    pub fn start_turn(&mut self, now: Duration, view: View, leader: ValidatorIndex, delivery_time: Duration) {
-        let allowance =
-            self.congestion.compute_allowance(self.base_timeout.get_minimum(), self.get_block_interval());
+    pub fn start_view(&mut self, now: Duration, view: View, leader: ValidatorIndex, delivery_time: Duration) {
+        let congestion_margin =
+            self.congestion.compute_margin(self.base_timeout.get_minimum(), self.get_block_interval());
         let mut deadline = CommitDeadline::new(
             view,
-            (now + allowance).max(delivery_time + self.compute_slow_start_time())
+            (now + congestion_margin).max(delivery_time + self.compute_slow_start_time())
                 + self.spacing
-                + self.turn_start_delay,
+                + self.view_start_delay,
             self.congestion.compute_round_timeout(self.base_timeout.get_minimum()),
         );
         deadline.set_round_trip(self.round_trip);
         let timeouts = ShareCollector::new(TimeoutCertificate::hash_message(&self.committee, view));
-        self.transfer.start_turn(now);
-        self.turn = Some(Turn {
+        self.transfer.start_view(now);
+        self.view_state = Some(ViewState {
             view,
             leader,
             start_time: now,
@@ -271,7 +281,7 @@ impl LeaderMonitor {
                 .filter(|&index| !self.has_recent_reply(index))
                 .collect(),
             deadline,
-            allowance,
+            congestion_margin,
             timeouts,
             timed_out: BTreeSet::new(),
             reports: ProposalReports::default(),
@@ -292,12 +302,14 @@ impl LeaderMonitor {
             now.saturating_sub(oldest.start_time + self.spacing + self.round_trip * COMMIT_ROUND_TRIP_COUNT);
         self.congestion.record_commit(latency, self.base_timeout.get_minimum());
         self.base_timeout.decay_peaks(latency);
-        let (base_timeout, oldest) = (self.get_base_timeout(), self.add_allowance(oldest));
+        let (base_timeout, oldest) = (self.get_base_timeout(), self.add_congestion_margin(oldest));
         self.transfer.record_commit(now);
         self.foreign_backlog_bytes = 0;
         self.max_reception_time = Duration::ZERO;
         self.reach_history = ReachHistory::default();
-        let Some(Turn { view, deadline, reception_start_time, .. }) = &mut self.turn else { return };
+        let Some(ViewState { view, deadline, reception_start_time, .. }) = &mut self.view_state else {
+            return;
+        };
         *reception_start_time = None;
         let early_time = deadline.compute_due_time(oldest, base_timeout.mul_f64(EARLY_COMMIT_FACTOR));
         if proof_view < *view {
@@ -312,13 +324,14 @@ impl LeaderMonitor {
         self.base_timeout.record_commit(is_early, self.prober.get_open_age(now));
     }
 
-    /// Verifies `certificate` if it would be the turn's first, or its second in a view that may start with an empty block.
+    /// Verifies `certificate` if it would be the view's first, or its second in a view that may start with an empty block.
     pub fn check_certificate(
         &mut self,
         now: Duration,
         certificate: &QuorumCertificate,
     ) -> Result<(), CertificateError> {
-        if let Some(Turn { view, deadline, certificate_count, certified_height, .. }) = &mut self.turn
+        if let Some(ViewState { view, deadline, certificate_count, certified_height, .. }) =
+            &mut self.view_state
             && certificate.vote.rank.view == *view
             && certificate.vote.height > *certified_height
             && *certificate_count
@@ -342,11 +355,12 @@ impl LeaderMonitor {
         self.certified_rank = self.certified_rank.max(rank);
     }
 
-    fn add_allowance(&self, batch: PendingBatch) -> PendingBatch {
-        let allowance = self.turn.as_ref().map_or(Duration::ZERO, |turn| turn.allowance);
+    fn add_congestion_margin(&self, batch: PendingBatch) -> PendingBatch {
+        let congestion_margin =
+            self.view_state.as_ref().map_or(Duration::ZERO, |view_state| view_state.congestion_margin);
         let batch = self.transfer.postpone_batch(batch);
         PendingBatch {
-            start_time: batch.start_time + self.spacing + allowance,
+            start_time: batch.start_time + self.spacing + congestion_margin,
             backlog_bytes: batch.backlog_bytes + self.foreign_backlog_bytes,
         }
     }
@@ -360,11 +374,11 @@ impl LeaderMonitor {
         status: ProbeStatus,
     ) {
         self.statuses[sender.to_usize()] = status;
-        if let Some(turn) = self.turn.as_mut().filter(|turn| turn.view == view)
+        if let Some(view_state) = self.view_state.as_mut().filter(|view_state| view_state.view == view)
             && !self.prober.is_outdated(Duration::from_nanos(probe_id))
         {
             let certified_step = if self.certified_rank.view == view { self.certified_rank.step } else { 0 };
-            turn.reports.record_status(sender, status, certified_step);
+            view_state.reports.record_status(sender, status, certified_step);
         }
     }
 
@@ -385,15 +399,15 @@ impl LeaderMonitor {
         let interval_ms = self.find_proven_value(|status| status.transfer_interval_ms);
         self.base_timeout.set_transfer_interval(Duration::from_millis(interval_ms.into()));
         let idle_timeout = self.compute_probe_interval() + UPLOAD_IDLE_TIMEOUT;
-        if let Some(turn) = &mut self.turn {
-            turn.min_probe_duration = turn.min_probe_duration.min(duration);
-            if turn.reports.is_transfer_running(fault_limit) {
+        if let Some(view_state) = &mut self.view_state {
+            view_state.min_probe_duration = view_state.min_probe_duration.min(duration);
+            if view_state.reports.is_transfer_running(fault_limit) {
                 self.transfer.record_progress(now, idle_timeout);
-                turn.reception_start_time.get_or_insert(now);
-            } else if turn.reports.has_receiver() {
+                view_state.reception_start_time.get_or_insert(now);
+            } else if view_state.reports.has_receiver() {
                 self.transfer.record_unproven_progress(now, idle_timeout);
             }
-            if let Some(start_time) = turn.reception_start_time {
+            if let Some(start_time) = view_state.reception_start_time {
                 let reception_time = self.transfer.get_end_time().saturating_sub(start_time);
                 self.max_reception_time = self.max_reception_time.max(reception_time);
             }
@@ -406,60 +420,62 @@ impl LeaderMonitor {
         let proven_delay =
             Duration::from_millis(self.find_proven_value(|status| status.proposal_delay_ms).into());
         self.base_timeout.restore_vote_backoff(
-            self.missed_view_count.or(self.turn.as_ref().map(|turn| turn.view.attempt)).unwrap_or_default(),
+            self.missed_view_count
+                .or(self.view_state.as_ref().map(|view_state| view_state.view.attempt))
+                .unwrap_or_default(),
             proven_delay.saturating_sub(self.max_reception_time),
         );
         if !std::mem::take(&mut self.is_starting) {
             self.base_timeout.record_probe(now, duration, is_repeated);
             self.base_timeout.limit_vote_backoff(self.prober.find_slowest_reply());
-        } else if let Some(turn) = &mut self.turn {
+        } else if let Some(view_state) = &mut self.view_state {
             // The probe has measured the start of the validators, which does not recur.
-            turn.deadline.restart_turn(now + self.spacing + duration.mul_f64(START_SPREAD_FACTOR));
+            view_state.deadline.restart_view(now + self.spacing + duration.mul_f64(START_SPREAD_FACTOR));
         }
     }
 
     /// `signature` is the sender's timeout for `view`.
     pub fn insert_share(&mut self, sender: ValidatorIndex, view: View, signature: BlsSignature) {
-        if let Some(turn) = self.turn.as_mut().filter(|turn| turn.view == view) {
-            turn.timeouts.offer_share(sender, signature, !self.suspects.contains(&sender));
+        if let Some(view_state) = self.view_state.as_mut().filter(|view_state| view_state.view == view) {
+            view_state.timeouts.offer_share(sender, signature, !self.suspects.contains(&sender));
         }
     }
 
-    /// `sender` has timed out by itself. The turn ends if that is the leader, or if a quorum has. After an epoch's first view
+    /// `sender` has timed out by itself. The view ends if that is the leader, or if a quorum has. After an epoch's first view
     /// that also takes a batch: an idle producer would end one expired view of a partition after another, and each lengthens
     /// the validators' timeout.
     pub fn record_timeout(&mut self, now: Duration, sender: ValidatorIndex, view: View) {
-        if let Some(turn) = self.turn.as_mut().filter(|turn| turn.view == view) {
-            turn.timed_out.insert(sender);
-            if view.attempt == 0 && self.is_turn_timed_out() {
+        if let Some(view_state) = self.view_state.as_mut().filter(|view_state| view_state.view == view) {
+            view_state.timed_out.insert(sender);
+            if view.attempt == 0 && self.is_view_timed_out() {
                 self.depose_leader(now);
             }
         }
     }
 
-    fn is_turn_timed_out(&self) -> bool {
-        self.turn.as_ref().is_some_and(|Turn { leader, timed_out, .. }| {
+    fn is_view_timed_out(&self) -> bool {
+        self.view_state.as_ref().is_some_and(|ViewState { leader, timed_out, .. }| {
             timed_out.contains(leader) || timed_out.len() >= self.committee.get_quorum()
         })
     }
 
-    /// Ends the turn without waiting for its deadline.
+    /// Ends the view without waiting for its deadline.
     pub fn depose_leader(&mut self, now: Duration) {
-        if let Some(turn) = &mut self.turn {
-            turn.failure_time.get_or_insert(now);
+        if let Some(view_state) = &mut self.view_state {
+            view_state.failure_time.get_or_insert(now);
         }
     }
 
-    /// Changes the view of `light_client` if the turn has ended. Returns a message for all validators: a probe, or a new
+    /// Advances `light_client` if the view has ended. Returns a message for all validators: a probe, or a new
     /// timeout certificate. `oldest` is the oldest uncommitted batch.
-    pub fn advance_turn(
+    pub fn advance_view(
         &mut self,
         now: Duration,
         oldest: Option<PendingBatch>,
         light_client: &mut LightClient,
     ) -> Option<Message> {
-        let oldest = oldest.map(|batch| self.add_allowance(batch));
-        if oldest.is_some() && self.is_turn_timed_out() {
+        let oldest = oldest.map(|batch| self.add_congestion_margin(batch));
+        if oldest.is_some() && self.is_view_timed_out() {
             self.depose_leader(now);
         }
         if self.compute_failure_time(oldest).is_some_and(|time| time <= now) {
@@ -467,10 +483,11 @@ impl LeaderMonitor {
             self.depose_leader(now);
         }
         self.next_deadline = None;
-        let turn = self.turn.as_ref().filter(|turn| turn.view == light_client.get_view())?;
-        if turn.failure_time.is_some() {
+        let view_state =
+            self.view_state.as_ref().filter(|view_state| view_state.view == light_client.get_view())?;
+        if view_state.failure_time.is_some() {
             // The next epoch's leader needs no timeout certificate.
-            if light_client.end_outgoing_turn() {
+            if light_client.end_outgoing_view() {
                 return None;
             }
             if let Some(certificate) = self.form_certificate(now) {
@@ -480,17 +497,18 @@ impl LeaderMonitor {
         }
         let is_probe_due = self.compute_probe_time(oldest).is_some_and(|time| time <= now);
         let probe = is_probe_due.then(|| self.build_probe(now, light_client));
-        let reserve_time = self.turn.as_ref()?.timeouts.get_reserve_time().filter(|&time| time > now);
+        let reserve_time = self.view_state.as_ref()?.timeouts.get_reserve_time().filter(|&time| time > now);
         let times = [self.compute_failure_time(oldest), self.compute_probe_time(oldest), reserve_time];
         self.next_deadline = times.into_iter().flatten().min();
         probe
     }
 
-    /// A longer turn would not bring the vote of a validator that has stopped, or that misses the proposal.
+    /// A longer view would not bring the vote of a validator that has stopped, or that misses the proposal.
     fn has_voter_quorum(&self) -> bool {
-        self.turn.as_ref().is_some_and(|turn| {
-            let voters =
-                self.list_responsive_validators().filter(|&index| !turn.reports.is_proposal_missing(index));
+        self.view_state.as_ref().is_some_and(|view_state| {
+            let voters = self
+                .list_responsive_validators()
+                .filter(|&index| !view_state.reports.is_proposal_missing(index));
             voters.count() >= self.committee.get_quorum()
         })
     }
@@ -500,17 +518,17 @@ impl LeaderMonitor {
     }
 
     fn record_failure(&mut self) {
-        let Some(turn) = &self.turn else { return };
+        let Some(view_state) = &self.view_state else { return };
         let has_quorum = self.has_voter_quorum();
         let reach = self.compute_reach();
-        self.reach_history.record_failure(turn.leader, reach);
+        self.reach_history.record_failure(view_state.leader, reach);
         // A transfer delays the probes that share its link, and the transfer timeout covers that time already.
         if self.transfer.announcer.is_interrupted() {
-            self.base_timeout.limit_slowest_reply(turn.min_probe_duration);
+            self.base_timeout.limit_slowest_reply(view_state.min_probe_duration);
         }
         let max_backoff = if !has_quorum || self.reach_history.indicates_partition(&self.committee) {
             Duration::ZERO
-        } else if turn.deadline.has_certificate() || turn.deadline.has_commit() {
+        } else if view_state.deadline.has_certificate() || view_state.deadline.has_commit() {
             // Replies state only the delays of a view's first proposal and votes.
             Duration::MAX
         } else {
@@ -524,7 +542,7 @@ impl LeaderMonitor {
     }
 
     fn form_certificate(&mut self, now: Duration) -> Option<Verified<TimeoutCertificate>> {
-        let Turn { view, timeouts, .. } = self.turn.as_mut()?;
+        let ViewState { view, timeouts, .. } = self.view_state.as_mut()?;
         let aggregate = timeouts.build_aggregate_with_reserve(
             &self.committee,
             now,
@@ -550,14 +568,14 @@ impl LeaderMonitor {
     /// those replies may just have reached the leader, so it also gets as long again as the probe took. That counts from
     /// at most a probe interval after the deadline, or each periodic probe on a slow network would postpone the failure.
     fn compute_failure_time(&self, oldest: Option<PendingBatch>) -> Option<Duration> {
-        let turn = self.turn.as_ref().filter(|turn| turn.failure_time.is_none())?;
-        let deadline = turn.deadline.compute_deadline(oldest?, self.get_base_timeout());
+        let view_state = self.view_state.as_ref().filter(|view_state| view_state.failure_time.is_none())?;
+        let deadline = view_state.deadline.compute_deadline(oldest?, self.get_base_timeout());
         let (send_time, duration) = self.prober.get_last_result()?;
         let vote_time = send_time.min(deadline + self.compute_probe_interval()) + 2 * duration;
         (send_time + self.get_base_timeout() >= deadline).then(|| deadline.max(vote_time))
     }
 
-    /// A probe leaves shortly before the deadline, and then twice per base timeout until the turn has ended. One also
+    /// A probe leaves shortly before the deadline, and then twice per base timeout until the view has ended. One also
     /// leaves each second while `oldest` would be late on a quiet machine, so that the base timeout follows the load.
     /// A slow result is measured again at that higher rate, or a leader that has stopped would keep the late deadline.
     fn compute_probe_time(&self, oldest: Option<PendingBatch>) -> Option<Duration> {
@@ -566,8 +584,8 @@ impl LeaderMonitor {
         if self.compute_failure_time(oldest).is_some() {
             return Some(self.prober.get_send_time()? + self.compute_probe_interval());
         }
-        let (Turn { deadline, failure_time, .. }, base_timeout) =
-            (self.turn.as_ref()?, self.get_base_timeout());
+        let (ViewState { deadline, failure_time, .. }, base_timeout) =
+            (self.view_state.as_ref()?, self.get_base_timeout());
         let (late_time, final_time) = match *failure_time {
             Some(time) => (time, time),
             None => (

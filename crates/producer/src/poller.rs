@@ -1,6 +1,6 @@
 //! Decides which validators to ask for progress, and which to ignore.
 //!
-//! The leader pushes every commit, and loses its turn if it withholds one that this producer waits for. Polling is
+//! The leader pushes every commit, and loses its view if it withholds one that this producer waits for. Polling is
 //! the slow path, by which an idle or lagging producer follows the chain whatever the leader does.
 
 use std::time::Duration;
@@ -29,7 +29,7 @@ struct ValidatorState {
 }
 
 pub(crate) struct ProgressPoller {
-    /// Lower for a writer with a high index, so that 60 gateways do not keep a stalled network busy.
+    /// Lower for a producer with a high index, so that 60 gateways do not keep a stalled network busy.
     max_poll_width: usize,
     validators: Vec<ValidatorState>,
     /// The index at which the next poll starts.
@@ -166,7 +166,7 @@ mod tests {
 
     /// While a leader is known, polls do not depend on the block interval.
     #[test]
-    fn sixty_writers_send_a_stalled_network_fewer_than_300_polls_per_second() {
+    fn sixty_producers_send_a_stalled_network_fewer_than_300_polls_per_second() {
         let count_requests = |producer| {
             let mut poller = ProgressPoller::new(100, ProducerId(producer), Duration::ZERO);
             (0..100).for_each(|index| poller.set_connected(ValidatorIndex(index), true));

@@ -1,4 +1,4 @@
-//! Paces a writer's previews by the validators' idle CPU time. See `journal/backlog-pace.md`.
+//! Paces a producer's previews by the validators' idle CPU time. See `journal/backlog-pace.md`.
 //!
 //! Validators check a preview on idle CPU time, and then reply. One preview is open at a time, until the replies have
 //! arrived. The checks start in turn over a *spread*, which follows their duration, so that few are runnable at once.

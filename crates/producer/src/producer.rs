@@ -1,4 +1,4 @@
-//! Routes a writer's inputs to its parts, and sends its batches to the leader.
+//! Routes a producer's inputs to its parts, and sends its batches to the leader.
 
 mod handover;
 mod lease;
@@ -27,7 +27,7 @@ use crate::poller::{INITIAL_POLL_WIDTH, ProgressPoller};
 use crate::queue::QueueAccess;
 use crate::rounds::{BeaconSubmitter, build_operator_envelope};
 use crate::sealing::BatchDraws;
-use crate::share::compute_writer_spacing;
+use crate::share::compute_producer_spacing;
 use crate::stream::BatchStream;
 use crate::{
     ChainEvent, ClientCounters, ClientStatus, HeaderSigner, ProducerPhase, Receipt, SealJob, SealedWrites,
@@ -53,7 +53,7 @@ pub struct ProducerOutput<Reply> {
     pub seal_jobs: Vec<SealJob<Reply>>,
     /// The batches that are still queued for these would take bandwidth from the new leader's.
     pub former_leaders: Vec<ValidatorIndex>,
-    /// To be stored before `messages` leave, for the `ProducerConfig` of this writer's next process.
+    /// To be stored before `messages` leave, for the `ProducerConfig` of this producer's next process.
     pub commit_times: Option<Vec<CommitTime>>,
 }
 
@@ -78,7 +78,7 @@ pub struct ProducerConfig {
     pub block_interval: Duration,
     /// Whether the first fence takes the write lease.
     pub takes_lease: bool,
-    /// The last `ProducerOutput::commit_times` of this writer's earlier process, with their ages at the start of this one.
+    /// The last `ProducerOutput::commit_times` of this producer's earlier process, with their ages at the start of this one.
     pub commit_times: Vec<CommitTime>,
 }
 
@@ -106,7 +106,7 @@ impl<Reply> Producer<Reply> {
         let ProducerConfig { producer, signer, nonce, block_interval, takes_lease, commit_times } = config;
         let committee = light_client.get_chain().get_committee().clone();
         let generation = light_client.get_chain().get_cursor(producer).next.generation;
-        let spacing = compute_writer_spacing(producer, block_interval);
+        let spacing = compute_producer_spacing(producer, block_interval);
         let mut state = Self {
             stream: BatchStream::new(committee.clone(), producer, signer, nonce, generation),
             deferral: ReportDeferral::new(producer),
@@ -141,7 +141,7 @@ impl<Reply> Producer<Reply> {
         let holder = self.light_client.get_chain().find_lease_holder();
         self.beacon.cutoffs.set_lease_holder(holder.map(|(holder, _)| holder));
         self.beacon.request_cutoffs(now, ledger, phase == ProducerPhase::Active, &mut self.output.messages);
-        // Another writer may already have done what an empty batch would.
+        // Another producer may already have done what an empty batch would.
         if self.compute_empty_batch_delay(now) == Some(Duration::ZERO) {
             self.verify_deferred_report(now);
         }
@@ -268,9 +268,9 @@ impl<Reply> Producer<Reply> {
         self.monitor.set_round_trip(round_trip);
     }
 
-    /// Starts each later turn's deadlines `delay` after the turn, for work of a new leader that probes do not measure.
-    pub fn set_turn_start_delay(&mut self, delay: Duration) {
-        self.monitor.turn_start_delay = delay;
+    /// Starts each later view's deadlines `delay` after its start, for work of a new leader that probes do not measure.
+    pub fn set_view_start_delay(&mut self, delay: Duration) {
+        self.monitor.view_start_delay = delay;
     }
 
     pub fn handle_connected(&mut self, now: Now, validator: ValidatorIndex) {
@@ -346,16 +346,19 @@ impl<Reply> Producer<Reply> {
 
     /// Gives a new leader the in-flight batches, and starts a generation if one is due.
     fn follow_leader(&mut self, now: Now) {
-        let turn = self.light_client.get_leader().map(|leader| (self.light_client.get_view(), leader));
-        if let Some((view, leader)) = turn.filter(|_| turn != self.monitor.get_turn()) {
+        let view_and_leader =
+            self.light_client.get_leader().map(|leader| (self.light_client.get_view(), leader));
+        if let Some((view, leader)) =
+            view_and_leader.filter(|_| view_and_leader != self.monitor.get_view_and_leader())
+        {
             self.output
                 .former_leaders
-                .extend(self.monitor.get_turn().map(|(_, former_leader)| former_leader));
+                .extend(self.monitor.get_view_and_leader().map(|(_, former_leader)| former_leader));
             let standby = self.delivery.standby.take_if(|standby| standby.validator == leader);
             self.output.former_leaders.extend(self.delivery.standby.take().map(|unused| unused.validator));
             let delivery_time = standby.map_or(now.elapsed, |standby| standby.start_time);
-            self.monitor.end_turn(now.elapsed, view, self.stream.get_oldest());
-            self.monitor.start_turn(now.elapsed, view, leader, delivery_time);
+            self.monitor.end_view(now.elapsed, view, self.stream.get_oldest());
+            self.monitor.start_view(now.elapsed, view, leader, delivery_time);
             self.batcher.record_progress();
             self.poller.record_progress(now.elapsed);
             self.start_delivery(view, standby.is_some());
@@ -471,7 +474,7 @@ impl<Reply> Producer<Reply> {
     }
 
     fn advance_monitor(&mut self, now: Now) {
-        while let Some(turn @ (view, leader)) = self.monitor.get_turn() {
+        while let Some(view_and_leader @ (view, leader)) = self.monitor.get_view_and_leader() {
             // Skipping more than `f` leaders in an epoch could skip every honest one forever.
             let may_skip = view.attempt as usize <= self.committee.get_fault_limit();
             if may_skip
@@ -480,12 +483,12 @@ impl<Reply> Producer<Reply> {
                 self.monitor.depose_leader(now.elapsed);
             }
             let message =
-                self.monitor.advance_turn(now.elapsed, self.stream.get_oldest(), &mut self.light_client);
+                self.monitor.advance_view(now.elapsed, self.stream.get_oldest(), &mut self.light_client);
             self.follow_leader(now);
             if let Some(message) = message {
                 self.broadcast_message(message);
             }
-            if self.monitor.get_turn() == Some(turn) {
+            if self.monitor.get_view_and_leader() == Some(view_and_leader) {
                 return;
             }
         }

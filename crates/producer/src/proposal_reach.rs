@@ -1,4 +1,4 @@
-//! How far a turn's proposals have come, by the replies to probes. Any `f` of those may be false.
+//! How far a view's proposals have come, by the replies to probes. Any `f` of those may be false.
 
 use std::collections::BTreeSet;
 
@@ -67,20 +67,20 @@ impl ProposalReports {
     }
 }
 
-/// The reach of the failed turns since the last commit.
+/// The reach of the failed views since the last commit.
 #[derive(Default)]
 pub(crate) struct ReachHistory {
     /// The leaders whose latest proposal reached no quorum.
     isolated_leaders: BTreeSet<ValidatorIndex>,
-    /// Of the latest turns in a row with `ProposalReach::Unproven`.
-    unproven_turn_count: usize,
+    /// Of the latest views in a row with `ProposalReach::Unproven`.
+    unproven_view_count: usize,
 }
 
 impl ReachHistory {
     pub fn record_failure(&mut self, leader: ValidatorIndex, reach: ProposalReach) {
         set_membership(&mut self.isolated_leaders, leader, reach != ProposalReach::PossibleQuorum);
-        self.unproven_turn_count =
-            if reach == ProposalReach::Unproven { self.unproven_turn_count + 1 } else { 0 };
+        self.unproven_view_count =
+            if reach == ProposalReach::Unproven { self.unproven_view_count + 1 } else { 0 };
     }
 
     /// Whether an honest leader's proposal was lost, and not just late. No timeout helps then.
@@ -89,6 +89,6 @@ impl ReachHistory {
     }
 
     pub fn is_every_leader_unproven(&self, committee: &Committee) -> bool {
-        self.unproven_turn_count >= committee.get_validator_count()
+        self.unproven_view_count >= committee.get_validator_count()
     }
 }

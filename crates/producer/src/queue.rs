@@ -39,7 +39,7 @@ fn list_draw_rounds(request: &Request) -> impl Iterator<Item = Round> {
     request.records.iter().filter_map(Record::get_draw_round)
 }
 
-/// Separate from the producer, so that writers append under a lock of its own, and the driver wakes per batch.
+/// Separate from the producer, so that callers append under a lock of its own, and the driver wakes per batch.
 pub struct WriteQueue<Reply> {
     parameters: Parameters,
     writes: VecDeque<QueuedWrite<Reply>>,
@@ -48,15 +48,15 @@ pub struct WriteQueue<Reply> {
     batch_bytes: usize,
     pub gate: DrawGate,
     closing_error: Option<WriteError>,
-    /// The generation in which this writer holds the write lease. The queue is emptied when it loses that.
+    /// The generation in which this producer holds the write lease. The queue is emptied when it loses that.
     pub(crate) lease_generation: Option<u64>,
     /// Set it to make the producer take the write lease.
     pub is_lease_requested: bool,
-    /// Set it to a height that another writer has seen committed. The producer then gets that commit without delay.
+    /// Set it to a height that another producer has seen committed. The producer then gets that commit without delay.
     pub awaited_height: Height,
 }
 
-/// Lets the producer lock a queue that writers share for short steps only, never while it signs or verifies.
+/// Lets the producer lock a queue that callers share for short steps only, never while it signs or verifies.
 pub trait QueueAccess<Reply> {
     fn lock_queue(&mut self) -> impl DerefMut<Target = WriteQueue<Reply>>;
 }

@@ -1,7 +1,7 @@
 //! The time that a leader has for one round of votes.
 //!
 //! The base timeout is at least a block interval, which on scarce cores is about three rounds. A leader that got it for
-//! its round too could stay that much slower than an honest one for its whole turn.
+//! its round too could stay that much slower than an honest one for its whole view.
 
 use std::time::Duration;
 
@@ -11,12 +11,12 @@ const MEASURED_ROUND_FACTOR: f64 = 1.5;
 const MIN_INTERVAL_SHARE: f64 = 0.5;
 /// and this much, since a delay in the scheduler does not shorten with the round.
 const MIN_ROUND_TIMEOUT: Duration = Duration::from_millis(30);
-/// It grows by this multiple of what probes and failed turns add to the base timeout, and so reaches that timeout.
+/// It grows by this multiple of what probes and failed views add to the base timeout, and so reaches that timeout.
 const GROWTH_FACTOR: u32 = 2;
 /// To the leader and back, and two votes. That part of a commit's latency is no congestion.
 pub(crate) const COMMIT_ROUND_TRIP_COUNT: u32 = 3;
 
-/// The latency in it is fixed when a turn starts, so no leader can raise its own.
+/// The latency in it is fixed when a view starts, so no leader can raise its own.
 #[derive(Clone, Copy, Debug)]
 pub struct RoundTimeout {
     min_base_timeout: Duration,
@@ -27,7 +27,7 @@ pub struct RoundTimeout {
 }
 
 impl RoundTimeout {
-    /// `mean_latency` is that of the latest commits before the turn, without their time on the wire.
+    /// `mean_latency` is that of the latest commits before the view, without their time on the wire.
     pub fn new(min_base_timeout: Duration, mean_latency: Duration) -> Self {
         let min_value = (mean_latency.saturating_sub(2 * min_base_timeout).mul_f64(MEASURED_ROUND_FACTOR))
             .max(min_base_timeout.mul_f64(MIN_INTERVAL_SHARE))

@@ -1,4 +1,4 @@
-//! A writer's work for the beacon: its clock, the closure of rounds on demand, and the rounds that leaders leave out.
+//! A producer's work for the beacon: its clock, the closure of rounds on demand, and the rounds that leaders leave out.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -21,7 +21,7 @@ pub(crate) const ROUND_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 /// Beyond this, the rounds that are farthest in the future are dropped, until the owner requests them again.
 const MAX_DRAW_ROUND_COUNT: usize = 1 << 16;
-/// On demand, any writer closes the round of a saved draw after this time, because its own may have stopped.
+/// On demand, any producer closes the round of a saved draw after this time, because its own may have stopped.
 const CLOSURE_TIMEOUT: Duration = Duration::from_millis(MAX_GRACE_MS + 1_000);
 
 pub(crate) struct BeaconSubmitter {
@@ -45,9 +45,9 @@ pub(crate) struct BeaconSubmitter {
     requested_round: Round,
     /// On demand: a commit of a header that closes the highest closed round.
     closure: Option<CommittedSegment>,
-    /// An operator that connected before this writer had caught up has got no closure, or an old one.
+    /// An operator that connected before this producer had caught up has got no closure, or an old one.
     has_sent_closure: bool,
-    /// On demand: a draw's round that is still open, and when this writer closes it.
+    /// On demand: a draw's round that is still open, and when this producer closes it.
     open_round: Option<(Round, Duration)>,
     /// What the gate last allowed a header to close, and when that changes.
     releasable_round: Round,
@@ -132,7 +132,7 @@ impl BeaconSubmitter {
         Some(Envelope { recipients: vec![Peer::Validator(validator)], message })
     }
 
-    /// Whether the commit of another writer's `header` would change this writer's draws.
+    /// Whether the commit of another producer's `header` would change this producer's draws.
     pub fn is_header_relevant(&self, ledger: &BeaconLedger, header: &BatchHeader) -> bool {
         !header.forced_outcomes.is_empty()
             || header.get_reservation().is_some()
@@ -329,7 +329,7 @@ impl BeaconSubmitter {
 
 #[cfg(test)]
 mod tests {
-    use wildgate_types::{BatchNumber, Cutoff, Digest, Height, Parameters, WriterClock, generate_genesis};
+    use wildgate_types::{BatchNumber, Cutoff, Digest, Height, Parameters, ProducerClock, generate_genesis};
 
     use super::*;
 
@@ -374,7 +374,7 @@ mod tests {
     fn repeats_revoked_cutoffs_in_their_order_after_each_revocation() {
         let (mut submitter, ledger) = create_submitter();
         let notices = [1, 2, 3].map(|height| {
-            let clock = WriterClock { round: Round(9 - height), verified_height: Height(height) };
+            let clock = ProducerClock { round: Round(9 - height), verified_height: Height(height) };
             Some(DrawNotice::Cutoffs(vec![Cutoff { producer: ProducerId(0), clock }]))
         });
         let create_header = |notice| BatchHeader { notice, ..BatchHeader::default() };

@@ -3,7 +3,7 @@
 //! A stream starts with a fence, an empty batch of the next generation with a random nonce. Once it
 //! is committed, no batch of an earlier process with this writer key can ever be.
 //!
-//! A running stream fences itself again to take the write lease, and after another writer has taken that from it.
+//! A running stream fences itself again to take the write lease, and after another producer has taken that from it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -123,7 +123,7 @@ impl<Attachment> BatchStream<Attachment> {
         self.lease == LeaseStage::Held
     }
 
-    /// Another writer's lease fence has ended this generation. Returns the headers in flight, which are never committed.
+    /// Another producer's lease fence has ended this generation. Returns the headers in flight, which are never committed.
     pub fn revoke_lease(&mut self) -> Vec<BatchHeader> {
         self.lease = LeaseStage::None;
         self.start_generation(self.next_number.generation);

@@ -1,8 +1,8 @@
 //! Postpones a leader's deadline while the oldest batch is on its way to the leader, or from it to the voters.
 //!
-//! No rate is assumed. A turn that ends during a transfer gives the next one twice that transfer's time. A leader can
-//! therefore not extend its own turn by reading or sending slowly. A repeated copy is no transfer: copies continue for as
-//! long as a turn lasts, so they would double each turn of a partition.
+//! No rate is assumed. A view that ends during a transfer gives the next one twice that transfer's time. A leader can
+//! therefore not extend its own view by reading or sending slowly. A repeated copy is no transfer: copies continue for as
+//! long as a view lasts, so they would double each view of a partition.
 
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ const DECAY_PER_COMMIT: f64 = 0.9;
 #[derive(Default)]
 pub(crate) struct TransferTimer {
     timeout: Duration,
-    /// The start of the turn, or its latest commit.
+    /// The start of the view, or its latest commit.
     reset_time: Duration,
     /// Of the first transfer since then, plus the pauses between transfers.
     start_time: Duration,
@@ -87,10 +87,10 @@ impl TransferTimer {
         PendingBatch { start_time: self.get_end_time().clamp(batch.start_time, latest_time), ..batch }
     }
 
-    pub fn start_turn(&mut self, now: Duration) {
+    pub fn start_view(&mut self, now: Duration) {
         let is_interrupted = now < self.get_end_time();
         let min_timeout = if is_interrupted { self.compute_min_timeout(now) } else { Duration::ZERO };
-        self.announcer.start_turn(now, is_interrupted);
+        self.announcer.start_view(now, is_interrupted);
         self.reset_transfer(now, self.timeout.max(min_timeout));
     }
 

@@ -1,6 +1,6 @@
 //! Decides when a producer announces its transfer timeout, repeats the notice and withdraws it.
 //!
-//! A notice lengthens the block interval for all writers, so it lasts only while a transfer runs, whatever the timeout.
+//! A notice lengthens the block interval for all producers, so it lasts only while a transfer runs, whatever the timeout.
 
 use std::time::Duration;
 
@@ -13,11 +13,11 @@ const MIN_SLOW_TRANSFER_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct TransferAnnouncer {
-    /// Whether a turn has ended during a transfer since the last commit. No notice starts otherwise.
+    /// Whether a view has ended during a transfer since the last commit. No notice starts otherwise.
     is_interrupted: bool,
     /// When the notice is withdrawn unless a transfer makes progress.
     end_time: Duration,
-    /// Zero without a notice. It is constant within a turn, since a change would reach the leader after its followers.
+    /// Zero without a notice. It is constant within a view, since a change would reach the leader after its followers.
     announced_timeout: Duration,
     repeat_time: Duration,
 }
@@ -28,7 +28,7 @@ impl TransferAnnouncer {
         self.end_time = self.end_time.max(transfer_end_time + WITHDRAWAL_DELAY);
     }
 
-    pub fn start_turn(&mut self, now: Duration, is_interrupted: bool) {
+    pub fn start_view(&mut self, now: Duration, is_interrupted: bool) {
         self.is_interrupted |= is_interrupted;
         self.end_time = if self.is_interrupted { now + WITHDRAWAL_DELAY } else { now };
         self.repeat_time = now;

@@ -26,7 +26,7 @@ impl DeliveryWindow {
         self.byte_count
     }
 
-    pub fn record_failed_turn(&mut self) {
+    pub fn record_failed_view(&mut self) {
         self.byte_count = MIN_WINDOW_BYTES;
     }
 

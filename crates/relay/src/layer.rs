@@ -91,7 +91,7 @@ impl RelayLayer {
     }
 
     /// What a leader's first blocks may lose to the retries that find it working relays. A producer allows for it.
-    pub fn get_turn_start_delay(&self) -> Duration {
+    pub fn get_view_start_delay(&self) -> Duration {
         self.origin.block_interval.mul_f64(RETRY_COUNT * MIN_RETRY_FACTOR)
     }
 
@@ -101,13 +101,13 @@ impl RelayLayer {
     }
 
     /// For a validator that leads or is about to. Draws its relays, preferably among `signers`, unless it has some.
-    pub fn prepare_turn(&mut self, signers: &SignerSet) -> Vec<ValidatorIndex> {
+    pub fn prepare_own_view(&mut self, signers: &SignerSet) -> Vec<ValidatorIndex> {
         self.load_secrets();
         self.origin.load_routes(Some(signers)).list_relays().to_vec()
     }
 
-    /// For a validator that does not lead soon. Its next turn then has a new draw.
-    pub fn cancel_turn(&mut self) {
+    /// For a validator that does not lead soon. Its next view then has a new draw.
+    pub fn cancel_own_view(&mut self) {
         if !may_use_relays(self.leaders, self.identity) {
             self.origin.clear_state();
         }

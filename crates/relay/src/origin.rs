@@ -50,7 +50,7 @@ impl Origin {
         }
     }
 
-    /// Releases the state of a turn that has ended.
+    /// Releases the state of a view that has ended.
     pub fn clear_state(&mut self) {
         (self.routes, self.broadcasts) = (None, VecDeque::new());
     }

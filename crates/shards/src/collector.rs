@@ -35,15 +35,17 @@ impl ShardCollector {
         self.blocks.iter().flat_map(|(_, batches)| batches).map(Vec::len).sum()
     }
 
-    /// The batch with the fewest shards, unless all have enough.
-    pub fn find_shortage(&self) -> Option<FetchError> {
+    /// Fails with the batch that has the fewest shards, unless all have enough.
+    pub fn check_shard_count(&self) -> Result<(), FetchError> {
         let counts = self
             .blocks
             .iter()
             .flat_map(|(block, batches)| batches.iter().map(|shards| (shards.len(), block.get_height())));
         let required_count = self.required_count;
-        let (shard_count, height) = counts.min().filter(|(shard_count, _)| *shard_count < required_count)?;
-        Some(FetchError { height, shard_count, required_count })
+        match counts.min().filter(|(shard_count, _)| *shard_count < required_count) {
+            Some((shard_count, height)) => Err(FetchError { height, shard_count, required_count }),
+            None => Ok(()),
+        }
     }
 
     pub fn list_needed_heights(&self, owner: ValidatorIndex) -> Vec<Height> {
@@ -77,7 +79,7 @@ impl ShardCollector {
         if self.list_needed_heights(owner).is_empty() { Outcome::Complete } else { Outcome::Incomplete }
     }
 
-    /// Requires that [`Self::find_shortage`] finds none.
+    /// Requires that [`Self::check_shard_count`] passes.
     pub fn take_payloads(&mut self) -> Vec<FetchedBlock> {
         let restore_block = |(block, batches): (Block, Vec<BatchShards>)| {
             let payloads = block.list_headers().zip(batches).map(|(header, shards)| {

@@ -10,7 +10,7 @@ use wildgate_types::{Blob, Height, Message, ProducerId};
 use crate::RequestTransport;
 use crate::producer_requests::{EXTENDED_TIMEOUT, ProducerRequests};
 
-/// The gateway that copies the payloads of all writers.
+/// The gateway that copies the payloads of all producers.
 const FIRST_GATEWAY: ProducerId = ProducerId(0);
 
 /// A gateway is running, but has not answered. A fetch of shards would add many times the load, so the read must fail.
@@ -44,16 +44,16 @@ impl CopyFetcher {
         self.requests.handle_response(sender, request_id, payload);
     }
 
-    /// Asks the batch's `writer` and then the first gateway, until `verify` accepts a response. An embedded client is
+    /// Asks the batch's `origin` and then the first gateway, until `verify` accepts a response. An embedded client is
     /// not asked: it could serve the records of a batch whose shards it has encoded wrongly.
     pub async fn fetch_copy<T, Verification: Future<Output = Option<T>>>(
         &self,
-        writer: ProducerId,
+        origin: ProducerId,
         (height, batch_index): (Height, u32),
         excerpt: Option<Range<u32>>,
         verify: impl Fn(Blob) -> Verification,
     ) -> Result<Option<T>, GatewayOverload> {
-        let mut producers = vec![writer, FIRST_GATEWAY];
+        let mut producers = vec![origin, FIRST_GATEWAY];
         producers.dedup();
         producers.retain(|producer| producer.to_usize() < self.message_counts.len());
         for producer in producers.into_iter().filter(|&producer| self.requests.is_candidate(producer)) {
@@ -85,7 +85,7 @@ mod tests {
 
     use super::*;
 
-    const WRITER: ProducerId = ProducerId(3);
+    const ORIGIN: ProducerId = ProducerId(3);
 
     struct MockTransport(mpsc::UnboundedSender<(Peer, Message)>);
 
@@ -104,7 +104,7 @@ mod tests {
     }
 
     /// Fetches twice. Returns the producers that were asked; the first gateway always has the valid payload.
-    async fn list_asked_producers(gateway_count: u16, writer_answer: Option<&[u8]>) -> Vec<ProducerId> {
+    async fn list_asked_producers(gateway_count: u16, origin_answer: Option<&[u8]>) -> Vec<ProducerId> {
         let (sender, mut requests) = mpsc::unbounded_channel();
         let (fetcher, mut asked) = (CopyFetcher::new(MockTransport(sender), gateway_count), Vec::new());
         let serve_requests = async {
@@ -112,7 +112,7 @@ mod tests {
                 requests.recv().await
             {
                 asked.push(producer);
-                if let Some(answer) = if producer == WRITER { writer_answer } else { Some(&b"valid"[..]) } {
+                if let Some(answer) = if producer == ORIGIN { origin_answer } else { Some(&b"valid"[..]) } {
                     fetcher.handle_response(producer, request_id, answer.to_vec().into());
                 }
             }
@@ -120,7 +120,7 @@ mod tests {
         let fetch_twice = async {
             for _ in 0..2 {
                 let verify = async |payload: Blob| (&payload[..] == b"valid").then_some(());
-                fetcher.fetch_copy(WRITER, (Height(1), 0), None, verify).await.unwrap().unwrap();
+                fetcher.fetch_copy(ORIGIN, (Height(1), 0), None, verify).await.unwrap().unwrap();
             }
         };
         tokio::select! {
@@ -130,11 +130,11 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn writer_is_asked_first_and_excluded_only_if_it_is_silent_or_wrong() {
-        assert_eq!(list_asked_producers(4, Some(b"valid")).await, [WRITER, WRITER]);
-        assert_eq!(list_asked_producers(4, Some(b"")).await, [WRITER, FIRST_GATEWAY, WRITER, FIRST_GATEWAY]);
+    async fn origin_is_asked_first_and_excluded_only_if_it_is_silent_or_wrong() {
+        assert_eq!(list_asked_producers(4, Some(b"valid")).await, [ORIGIN, ORIGIN]);
+        assert_eq!(list_asked_producers(4, Some(b"")).await, [ORIGIN, FIRST_GATEWAY, ORIGIN, FIRST_GATEWAY]);
         for answer in [Some(&b"forged"[..]), None] {
-            assert_eq!(list_asked_producers(4, answer).await, [WRITER, FIRST_GATEWAY, FIRST_GATEWAY]);
+            assert_eq!(list_asked_producers(4, answer).await, [ORIGIN, FIRST_GATEWAY, FIRST_GATEWAY]);
         }
     }
 

@@ -255,13 +255,13 @@ impl GroupFetch {
         self.collect_local_shards();
         let (mut progress_time, mut retry_delay) = (Instant::now(), MIN_RETRY_DELAY);
         let local_shard_count = self.collector.count_shards();
-        while let Some(shortage) = self.collector.find_shortage() {
+        while let Err(error) = self.collector.check_shard_count() {
             if self.is_response_arriving() {
                 progress_time = Instant::now();
             } else if progress_time.elapsed() > PROGRESS_TIMEOUT {
-                return Err(shortage);
+                return Err(error);
             }
-            self.send_requests(shortage.required_count - shortage.shard_count);
+            self.send_requests(error.required_count - error.shard_count);
             let deadline = self.awaited.values().min().map(|&time| time + self.response_timeout);
             match timeout_at(deadline.unwrap_or(Instant::now() + retry_delay), self.responses.recv()).await {
                 Ok(response) => {

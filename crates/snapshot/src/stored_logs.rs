@@ -64,7 +64,7 @@ impl StoredLogs {
     }
 
     /// A backup has no log of a node that was wiped or had never run, so a restore over a directory leaves that node's.
-    pub fn find_leftover_log(&self, history: &MachineHistory) -> Option<Peer> {
+    pub fn find_stale_log(&self, history: &MachineHistory) -> Option<Peer> {
         let was_empty = |log: &&NodeLog| history.was_node_empty(log.owner);
         let longest = self.logs.iter().max_by_key(|log| (log.get_certified_height(), !was_empty(log)));
         longest.filter(was_empty).map(|log| log.owner)
@@ -182,7 +182,7 @@ pub fn check_copy(data_dir: &DataDir, history: &MachineHistory, is_whole_network
 pub fn check_resume(data_dir: &DataDir, scenario: &Scenario, history: &MachineHistory) -> Result<()> {
     run_in_thread_pool(|| {
         let logs = StoredLogs::open_logs(data_dir, scenario)?;
-        if let Some(owner) = logs.find_leftover_log(history)
+        if let Some(owner) = logs.find_stale_log(history)
             && history.may_be_copy(data_dir)?
         {
             bail!(

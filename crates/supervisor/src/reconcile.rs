@@ -10,7 +10,7 @@ use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::fault::{Disk, FaultRecord};
 use wildgate_control::history::MachineHistory;
 use wildgate_control::plan::effects::{NodeEffects, compute_effects};
-use wildgate_control::plan::{FaultPlan, Moment};
+use wildgate_control::plan::{FaultPlan, Timestamp};
 use wildgate_control::state::ProcessState;
 use wildgate_node::data_dir::{remove_file, write_json_durably};
 use wildgate_node::role::Role;
@@ -221,7 +221,7 @@ impl Supervisor {
             plan.apply_app_counters(&state.collect_app_counters(), now.clock_ms);
             if may_start_faults {
                 plan.ready_clock_ms.get_or_insert(now.clock_ms);
-                plan.fire_due(&self.get_settings().scenario, Moment { leader, ..now });
+                plan.fire_due(&self.get_settings().scenario, Timestamp { leader, ..now });
             }
             if state.can_change_plan() && state.is_changed_by(&plan) {
                 self.propose_plan(state, plan)?;

@@ -39,7 +39,7 @@ pub(crate) struct Credentials {
     pub identity: Peer,
     instance_hash: Digest,
     secret_key: ExchangeKey,
-    /// So that neither a redial nor a forged greeting costs a scalar multiplication for them.
+    /// So that neither a redial nor a forged handshake header costs a scalar multiplication for them.
     shared_keys: Mutex<BTreeMap<Peer, Digest>>,
     pair_keys: BTreeMap<Peer, SecretKey>,
 }
@@ -110,11 +110,11 @@ impl Credentials {
         Ok(if is_dialer { builder.build_initiator() } else { builder.build_responder() }?)
     }
 
-    fn encode_greeting(&self, noise: &mut HandshakeState) -> Result<Vec<u8>, ConnectionError> {
-        let mut greeting = self.encode_preamble(self.identity);
-        greeting.resize(PREAMBLE_BYTES + NOISE_MESSAGE_BYTES, 0);
-        noise.write_message(&[], &mut greeting[PREAMBLE_BYTES..])?;
-        Ok(greeting)
+    fn encode_handshake_header(&self, noise: &mut HandshakeState) -> Result<Vec<u8>, ConnectionError> {
+        let mut header = self.encode_preamble(self.identity);
+        header.resize(PREAMBLE_BYTES + NOISE_MESSAGE_BYTES, 0);
+        noise.write_message(&[], &mut header[PREAMBLE_BYTES..])?;
+        Ok(header)
     }
 
     /// The dialer's steps 1 and 2.
@@ -124,7 +124,7 @@ impl Credentials {
         expected: Peer,
     ) -> Result<CipherPair, ConnectionError> {
         let mut noise = Box::new(self.create_noise_state(expected, self.pair_keys.get(&expected), true)?);
-        stream.write_all(&self.encode_greeting(&mut noise)?).await?;
+        stream.write_all(&self.encode_handshake_header(&mut noise)?).await?;
         let actual = self.check_preamble(&read_array::<PREAMBLE_BYTES>(stream).await?)?;
         if actual != expected {
             return Err(ConnectionError::Identity { expected, actual });
@@ -133,14 +133,14 @@ impl Credentials {
         Ok(CipherPair::from_handshake(noise))
     }
 
-    /// All of the listener's steps. `admit_peer` runs once the greeting proves its sender, before the key exchange.
+    /// All of the listener's steps. `admit_peer` runs once the handshake header proves its sender, before the key exchange.
     pub async fn accept_handshake(
         &self,
         stream: &mut TcpStream,
         admit_peer: impl AsyncFnOnce(Peer) -> Result<(), ConnectionError>,
     ) -> Result<(Peer, CipherPair), ConnectionError> {
-        let greeting = read_array::<{ PREAMBLE_BYTES + NOISE_MESSAGE_BYTES }>(stream).await?;
-        let (peer, mut noise) = match self.check_greeting(&greeting) {
+        let header = read_array::<{ PREAMBLE_BYTES + NOISE_MESSAGE_BYTES }>(stream).await?;
+        let (peer, mut noise) = match self.check_handshake_header(&header) {
             Ok(accepted) => accepted,
             Err(error) => {
                 // The preamble lets the dialer name the mismatch too.
@@ -149,14 +149,14 @@ impl Credentials {
             }
         };
         admit_peer(peer).await?;
-        stream.write_all(&self.encode_greeting(&mut noise)?).await?;
+        stream.write_all(&self.encode_handshake_header(&mut noise)?).await?;
         let mut ciphers = CipherPair::from_handshake(noise);
         ciphers.receiving.decrypt_bytes(&mut read_array::<TAG_BYTES>(stream).await?)?;
         Ok((peer, ciphers))
     }
 
-    fn check_greeting(&self, greeting: &[u8]) -> Result<(Peer, Box<HandshakeState>), ConnectionError> {
-        let (preamble, noise_message) = greeting.split_at(PREAMBLE_BYTES);
+    fn check_handshake_header(&self, header: &[u8]) -> Result<(Peer, Box<HandshakeState>), ConnectionError> {
+        let (preamble, noise_message) = header.split_at(PREAMBLE_BYTES);
         let peer = self.check_preamble(preamble)?;
         let read_message = |pair_key| {
             let mut noise = Box::new(self.create_noise_state(peer, pair_key, false)?);

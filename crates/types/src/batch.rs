@@ -40,19 +40,19 @@ pub struct BatchNumber {
     pub sequence: u64,
 }
 
-/// A writer's statement of the time, which the chain uses instead of any validator's clock.
+/// A producer's statement of the time, which the chain uses instead of any validator's clock.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 #[serde(deny_unknown_fields)]
-pub struct WriterClock {
-    /// The latest round that is due by the writer's clock or, on demand, that this header closes.
+pub struct ProducerClock {
+    /// The latest round that is due by the producer's clock or, on demand, that this header closes.
     pub round: Round,
-    /// The highest height whose commit the writer had verified before it read its clock.
+    /// The highest height whose commit the producer had verified before it read its clock.
     pub verified_height: Height,
 }
 
-impl WriterClock {
+impl ProducerClock {
     /// The lowest clock, or `None` if the network's headers have none.
     pub fn create_initial(committee: &Committee) -> Option<Self> {
         (committee.get_format_version() >= FormatVersion::V2).then(Self::default)
@@ -94,7 +94,7 @@ pub struct BatchHeader {
     pub beacon_entries: Vec<BeaconEntry>,
     /// Present from format version 2.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub clock: Option<WriterClock>,
+    pub clock: Option<ProducerClock>,
     /// Empty unless genesis allows forced draws.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub forced_outcomes: Vec<ForcedOutcome>,
@@ -168,7 +168,7 @@ impl BatchHeader {
         {
             return Err(BatchError::Limit { producer, number });
         }
-        let has_expected_fields = self.clock.is_some() == WriterClock::create_initial(committee).is_some()
+        let has_expected_fields = self.clock.is_some() == ProducerClock::create_initial(committee).is_some()
             && (self.notice.is_none() || self.clock.is_some())
             && (self.forced_outcomes.is_empty() || committee.get_parameters().allow_forced_draws);
         has_expected_fields.then_some(()).ok_or(BatchError::Fields { producer, number })

@@ -1,4 +1,4 @@
-//! The messages by which a writer learns from the operators which rounds may have been public before a commit.
+//! The messages by which a producer learns from the operators which rounds may have been public before a commit.
 
 use std::io;
 
@@ -55,7 +55,7 @@ pub struct CutoffQuery {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CutoffRequest {
-    /// The writer of the draws, which is not the sender after a takeover.
+    /// The producer of the draws, which is not the sender after a takeover.
     pub producer: ProducerId,
     /// On the sender's monotonic clock. The reply repeats it.
     pub send_time_us: u64,
@@ -68,7 +68,7 @@ pub struct CutoffRequest {
 pub struct CutoffAnswer {
     pub height: Height,
     pub block_hash: Digest,
-    /// The lowest `clock_round` that any writer has sent for the block.
+    /// The lowest `clock_round` that any producer has sent for the block.
     pub clock_round: Round,
     /// The highest of the query's rounds above `clock_round` that the operator may have signed before the commit, or 0.
     pub signed_round: Round,

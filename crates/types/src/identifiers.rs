@@ -50,7 +50,8 @@ define_integer! {
     OperatorIndex(u8)
 }
 define_integer! {
-    /// An index into the writers of genesis. Each writer has one stream of batches.
+    /// An index into the writers of genesis. A *writer* is an entry there, with its keys. Its *producer* is the
+    /// process that signs a stream of batches with those keys.
     ProducerId(u16)
 }
 

@@ -114,7 +114,7 @@ pub enum Message {
     },
     /// From a producer to the operators, after the commit of draws.
     CutoffRequest(CutoffRequest),
-    /// From a producer to the validators: a turn has ended during a transfer, so the next ones must last `timeout_ms`.
+    /// From a producer to the validators: a view has ended during a transfer, so the next ones must last `timeout_ms`.
     /// It expires unless the producer repeats it. A `timeout_ms` of 0 withdraws it.
     TransferNotice {
         timeout_ms: u32,

@@ -1,4 +1,4 @@
-//! What writers state about draws in their headers.
+//! What producers state about draws in their headers.
 
 use std::io;
 
@@ -7,23 +7,23 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::decode_bounded_list;
 use crate::limits::MAX_CUTOFF_COUNT;
-use crate::{ProducerId, Round, WriterClock};
+use crate::{ProducerClock, ProducerId, Round};
 
 /// Gives `clock.round` as the cutoff to the draws of `producer` up to `clock.verified_height` that have none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Cutoff {
     pub producer: ProducerId,
-    pub clock: WriterClock,
+    pub clock: ProducerClock,
 }
 
-/// On demand: how the other writers keep rounds open for slow clients. No rule of the chain reads it.
+/// On demand: how the other producers keep rounds open for slow clients. No rule of the chain reads it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Reservation {
-    /// The writer gives new draws a later round than this one.
+    /// The producer gives new draws a later round than this one.
     pub taken_round: Round,
-    /// The grace period that the writer's clients need of all writers; 0 requests none.
+    /// The grace period that the producer's clients need of all producers; 0 requests none.
     pub grace_ms: u32,
 }
 

@@ -242,7 +242,7 @@ fn segment_of_large_blocks_ends_at_the_first_proof_after_its_size_limit() {
         record_index: None,
     };
     let header = BatchHeader {
-        clock: Some(WriterClock::default()),
+        clock: Some(ProducerClock::default()),
         forced_outcomes: vec![forced],
         ..BatchHeader::default()
     };

@@ -14,8 +14,11 @@ fn create_committee() -> Committee {
 
 /// The signature is invalid, so only a MAC can make the batch pass.
 fn create_unsigned_batch(committee: &Committee) -> SignedBatchHeader {
-    let header =
-        BatchHeader { producer: WRITER, clock: WriterClock::create_initial(committee), ..Default::default() };
+    let header = BatchHeader {
+        producer: WRITER,
+        clock: ProducerClock::create_initial(committee),
+        ..Default::default()
+    };
     SignedBatchHeader { header, signature: ByteArray([1; 64]) }
 }
 

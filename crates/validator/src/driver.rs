@@ -35,10 +35,10 @@ use crate::Validator;
 use crate::entry_checks::EntryChecks;
 use crate::events::EventRecorder;
 use crate::fsync_delegate::{FsyncClient, create_fsync_channel};
+use crate::leader_forecast::LeaderForecast;
 use crate::report::{DriverStatus, ReportSchedule};
 use crate::requests::DriverRequest;
 use crate::segment_reads::SegmentReads;
-use crate::turn_forecast::TurnForecast;
 
 /// This many of a leader's successors already have its priority.
 const PROMOTED_SUCCESSOR_COUNT: usize = 3;
@@ -57,7 +57,7 @@ pub(crate) struct Driver {
     segment_reads: SegmentReads,
     /// The start of the current pass, if it has had a proposal.
     proposal_time: Option<Duration>,
-    forecast: TurnForecast,
+    forecast: LeaderForecast,
     start_time: Instant,
     round_trip_sampler: RoundTripSampler,
     status: Option<DriverStatus>,
@@ -113,7 +113,7 @@ impl Driver {
     ) -> Self {
         let mut driver = Self {
             recorder: EventRecorder::new(&validator, &participant),
-            forecast: TurnForecast::default(),
+            forecast: LeaderForecast::default(),
             validator,
             participant,
             relay_layer,
@@ -138,7 +138,7 @@ impl Driver {
 
     /// A leader takes as much CPU time as many followers, so at their priority it would wait for all of them, and for
     /// those of other networks. No thread can raise its priority again, so this one leads and a lower one follows.
-    /// The change comes before the turn, whose deadline would otherwise pass while the lower thread waits for a core.
+    /// The change comes before the view, whose deadline would otherwise pass while the lower thread waits for a core.
     pub fn run_event_loop(mut self, early_events: Vec<TransportEvent>) -> anyhow::Result<()> {
         self.handle_input(Input::Timer)?;
         early_events.into_iter().try_for_each(|event| self.handle_transport_event(event))?;
@@ -160,8 +160,8 @@ impl Driver {
         }
     }
 
-    fn run_role(&mut self, is_turn_near: bool) -> anyhow::Result<()> {
-        while is_turn_near == (self.forecast.get_turn_distance() <= PROMOTED_SUCCESSOR_COUNT) {
+    fn run_role(&mut self, is_own_view_near: bool) -> anyhow::Result<()> {
+        while is_own_view_near == (self.forecast.get_own_view_distance() <= PROMOTED_SUCCESSOR_COUNT) {
             self.finish_group_commit()?;
             // One response per pass, so that a proposal waits for at most one.
             if !self.shard_requests.is_empty() {
@@ -234,7 +234,7 @@ impl Driver {
         let peers = self.plan_relay_connections();
         let Validator { committee, transport, .. } = &*self.validator;
         if !transport.has_mesh() {
-            let is_next = self.forecast.get_turn_distance() <= 1;
+            let is_next = self.forecast.get_own_view_distance() <= 1;
             let peers = peers.unwrap_or_else(|| committee.list_validators().filter(|_| is_next).collect());
             transport
                 .hold_connections(&peers, if is_next { DialPriority::Urgent } else { DialPriority::Normal });
@@ -325,7 +325,7 @@ impl Driver {
         self.handle_input(input)
     }
 
-    /// This validator cannot know its turns yet, so each would cost the producers a timeout.
+    /// This validator cannot know which views it leads yet, so each would cost the producers a timeout.
     #[cold]
     fn announce_bulk_sync(&self) {
         let Validator { committee, transport, .. } = &*self.validator;

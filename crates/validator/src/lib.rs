@@ -13,6 +13,7 @@ mod forged_responses;
 mod fsync_delegate;
 mod history;
 mod http;
+mod leader_forecast;
 mod misconduct;
 mod offload;
 mod repair;
@@ -21,7 +22,6 @@ mod requests;
 mod restore;
 mod segment_reads;
 mod shard_owner;
-mod turn_forecast;
 mod vote_delays;
 
 use std::collections::BTreeMap;

@@ -1,7 +1,7 @@
-//! `discard_parent`: starts its turn on the parent of the highest certified block, to orphan that block.
+//! `discard_parent`: starts its view on the parent of the highest certified block, to orphan that block.
 //!
 //! A validator whose lock refuses the conflicting block receives the regular proposal instead, so that the
-//! leader can keep its turn. Colluders vote for the fork whatever their locks are.
+//! leader can keep its view. Colluders vote for the fork whatever their locks are.
 
 use std::collections::BTreeMap;
 

@@ -13,7 +13,7 @@ use crate::conflicting_block::ConflictingBlock;
 /// A conflicting branch ends at this step, so that it cannot run without pacing for ever.
 const MAX_FORK_STEP: u32 = 8;
 
-/// The split of the validators in one of this leader's turns.
+/// The split of the validators in one of this leader's views.
 struct Split {
     view: View,
     colluders: Vec<ValidatorIndex>,

@@ -1,6 +1,6 @@
 //! `faulty_relay`: as a relay, drops, corrupts and replays the messages of honest members.
 //!
-//! It forwards those of its colluders, so it is not replaced. It votes late in a turn, so that the next leader draws it
+//! It forwards those of its colluders, so it is not replaced. It votes late in a view, so that the next leader draws it
 //! as a relay, and withholds its other replies, so that every honest member is needed.
 
 use std::collections::{BTreeMap, VecDeque};

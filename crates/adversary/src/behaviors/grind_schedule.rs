@@ -20,7 +20,7 @@ use crate::attack::{Attack, AttackContext};
 use crate::conflicting_block::ConflictingBlock;
 use crate::late_batches::LateBatches;
 
-/// With 3 colluders of 100, this many choices yield a colluding leader in 98% of the turns.
+/// With 3 colluders of 100, this many choices yield a colluding leader in 98% of the views.
 const MAX_ROUND_COUNT: usize = 128;
 /// The rounds that are kept for the deciding block.
 const RESERVED_ROUND_COUNT: usize = MAX_ROUND_COUNT / 2;

@@ -17,10 +17,10 @@ const MAX_BRANCH_BLOCK_COUNT: usize = 16;
 /// One in this many hidden certificates also locks a single honest voter, whose vote the next leader needs.
 const LOCK_VOTER_DIVISOR: usize = 3;
 
-/// The hidden block of this leader's turn, until it is certified.
+/// The hidden block of this leader's view, until it is certified.
 struct Attempt {
     block: ConflictingBlock,
-    /// The honest validators that have not received the block, in the order of their next turns.
+    /// The honest validators that have not received the block, in the order of their next views.
     remaining_voters: Vec<ValidatorIndex>,
     /// When to replace the colluders that have not voted with more honest validators.
     retry_time: Duration,

@@ -19,7 +19,7 @@ use crate::conflicting_block::{ConflictingBlock, build_empty_child, build_sync_i
 const MALFORMED_DIVISOR: usize = 4;
 /// One in this many proposals has a forged parent certificate.
 const FORGERY_DIVISOR: usize = 2;
-/// After one in this many false proofs the leader abandons its turn, so that the next one orphans the blocks.
+/// After one in this many false proofs the leader abandons its view, so that the next one orphans the blocks.
 const ABANDON_DIVISOR: usize = 3;
 
 #[derive(Default)]
@@ -73,7 +73,7 @@ impl InvalidSignatures {
     }
 
     /// The proof is valid but for the certificate inside `child`. It goes to the producers and to the
-    /// honest validator whose turn is furthest off.
+    /// honest validator whose view is furthest off.
     fn offer_false_proof(context: &mut AttackContext<'_>, child: Block, certificate: QuorumCertificate) {
         let blocks: Vec<_> = context.replica.find_certified_path().into_iter().flatten().cloned().collect();
         let uncommitted = blocks.iter().chain([&child]).cloned().collect();

@@ -1,4 +1,4 @@
-//! `raise_deadlines`: makes the producers' probes slow during a colluder's turn, which raises the base timeout, and uses
+//! `raise_deadlines`: makes the producers' probes slow during a colluder's view, which raises the base timeout, and uses
 //! the later deadlines as `slow_leader` does.
 //!
 //! The leader repeats its proposals. The others answer no probe, and follow each with work for every honest validator:
@@ -16,7 +16,7 @@ use crate::attack::{Attack, AttackContext};
 const COPY_COUNT: usize = 3;
 /// A validator checks a sender's certificates again this long after an invalid one.
 const FORGERY_INTERVAL: Duration = Duration::from_secs(61);
-/// About one in this many colluders follows a probe with its forgery, so that the forgeries last for several turns.
+/// About one in this many colluders follows a probe with its forgery, so that the forgeries last for several views.
 const FORGERY_DIVISOR: usize = 16;
 
 #[derive(Default)]

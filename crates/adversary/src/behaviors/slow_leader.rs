@@ -1,4 +1,4 @@
-//! `slow_leader`: holds each proposal for as long as it can without losing its turn, and votes late.
+//! `slow_leader`: holds each proposal for as long as it can without losing its view, and votes late.
 //!
 //! It computes the producers' deadline with their own code, and answers no probe, which makes probes as slow as it can.
 
@@ -11,7 +11,7 @@ use wildgate_types::{BatchHeader, Block, Message, Peer, Rank};
 use crate::attack::{Attack, AttackContext};
 use crate::producer_deadline::ProducerDeadline;
 
-/// A turn's first proposals leave at once, to measure the voting time and to earn the first commit's slack.
+/// A view's first proposals leave at once, to measure the voting time and to earn the first commit's slack.
 const PROMPT_PROPOSAL_COUNT: u32 = 2;
 
 #[derive(Default)]

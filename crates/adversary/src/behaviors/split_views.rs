@@ -13,11 +13,11 @@ use wildgate_types::{Message, Peer, TimeoutCertificate, ValidatorIndex, View};
 use crate::attack::{Attack, AttackContext};
 
 /// The state of one view that this validator leads.
-struct Turn {
+struct ViewState {
     timeouts: ShareCollector,
     /// The validators that have been sent a violation, and whose timeouts have not arrived.
     provoked: BTreeSet<ValidatorIndex>,
-    /// The `f` honest validators whose turns are last.
+    /// The `f` honest validators whose views are last.
     lagging: Vec<Peer>,
     /// It has proposed a block above its epoch's last height.
     is_ending: bool,
@@ -30,10 +30,10 @@ pub(super) struct SplitViews {
     was_leader_colluding: bool,
     /// The last view whose colluding leader has proposed, and so can take a timeout.
     supported_view: Option<View>,
-    turn: Option<Turn>,
+    view_state: Option<ViewState>,
 }
 
-impl Turn {
+impl ViewState {
     fn new(context: &AttackContext<'_>, is_silent: bool) -> Self {
         let view = context.replica.get_view();
         let mut timeouts =
@@ -46,7 +46,7 @@ impl Turn {
     }
 
     fn advance_attack(&mut self, context: &mut AttackContext<'_>) {
-        // Before the turn's first certificate, the validators may still follow the previous leader.
+        // Before the view's first certificate, the validators may still follow the previous leader.
         let has_started = || {
             context.replica.build_sync_info().highest_certificate.vote.rank.view == context.replica.get_view()
         };
@@ -98,32 +98,32 @@ impl Attack for SplitViews {
         let Input::Message(Peer::Validator(sender), Message::Timeout(timeout)) = &input else {
             return Some(input);
         };
-        if let Some(turn) = self.turn.as_mut().filter(|_| Some(timeout.view) == self.last_view) {
-            turn.timeouts.insert_share(*sender, timeout.signature);
-            turn.provoked.remove(sender);
+        if let Some(view_state) = self.view_state.as_mut().filter(|_| Some(timeout.view) == self.last_view) {
+            view_state.timeouts.insert_share(*sender, timeout.signature);
+            view_state.provoked.remove(sender);
         }
         None
     }
 
     fn intercept_envelope(&mut self, context: &mut AttackContext<'_>, mut envelope: Envelope) {
-        if let Some(turn) = &mut self.turn {
+        if let Some(view_state) = &mut self.view_state {
             if let Message::Proposal(proposal) = &envelope.message {
                 let epoch_length = context.get_committee().get_parameters().epoch_length;
-                turn.is_ending |= proposal.block.build_vote_data().is_at_epoch_end(epoch_length);
+                view_state.is_ending |= proposal.block.build_vote_data().is_at_epoch_end(epoch_length);
             }
             // A validator that ignores the leader would still charge each message to its rate limit.
-            envelope
-                .recipients
-                .retain(|peer| !matches!(peer, Peer::Validator(index) if turn.provoked.contains(index)));
-            if turn.is_ending {
-                envelope.recipients.retain(|peer| !turn.lagging.contains(peer));
+            envelope.recipients.retain(
+                |peer| !matches!(peer, Peer::Validator(index) if view_state.provoked.contains(index)),
+            );
+            if view_state.is_ending {
+                envelope.recipients.retain(|peer| !view_state.lagging.contains(peer));
             }
         }
         let is_withheld = match envelope.message {
             Message::Vote(_) => !context.has_colluding_leader(),
             Message::Timeout(_) | Message::ProbeReply { .. } => true,
             Message::SyncInfo(_) | Message::SyncResponse(_) if !context.is_leader() => true,
-            _ => self.turn.as_ref().is_some_and(|turn| turn.is_silent),
+            _ => self.view_state.as_ref().is_some_and(|view_state| view_state.is_silent),
         };
         if is_withheld {
             context.record_action();
@@ -136,10 +136,10 @@ impl Attack for SplitViews {
         if context.poll_view_change(&mut self.last_view) {
             let is_after_colluder =
                 std::mem::replace(&mut self.was_leader_colluding, context.has_colluding_leader());
-            self.turn = context.is_leader().then(|| Turn::new(context, is_after_colluder));
+            self.view_state = context.is_leader().then(|| ViewState::new(context, is_after_colluder));
         }
-        if let Some(turn) = &mut self.turn {
-            turn.advance_attack(context);
+        if let Some(view_state) = &mut self.view_state {
+            view_state.advance_attack(context);
         }
     }
 }

@@ -385,7 +385,7 @@ fn a_key_that_an_embedded_client_saved_twice_is_a_note() {
 }
 
 #[test]
-fn too_few_shards_in_a_copy_of_a_running_network_cannot_be_judged() {
+fn too_few_shards_in_a_copy_of_a_running_network_cannot_be_checked() {
     let chain = TestChain::create_sample();
     let directory = chain.write_data_dir();
     (1..VALIDATOR_COUNT).for_each(|index| chain.write_log(directory.path(), get_validator(index), 2));

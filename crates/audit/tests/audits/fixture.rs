@@ -216,7 +216,7 @@ impl TestChain {
         let cursor = self.light_client.get_chain().get_cursor(producer);
         let previous = if cursor.next.generation == 0 { self.fence_nonce } else { cursor.last_hash };
         let header = BatchHeader {
-            clock: Some(WriterClock { round: Round(self.current_round), verified_height }),
+            clock: Some(ProducerClock { round: Round(self.current_round), verified_height }),
             forced_outcomes: std::mem::take(&mut self.forced_outcomes),
             ..payload.build_header(producer, BatchNumber { generation: 1, ..cursor.next }, previous)
         };

@@ -1,4 +1,4 @@
-//! Which rounds a writer admits and closes.
+//! Which rounds a producer admits and closes.
 
 use std::collections::VecDeque;
 
@@ -83,7 +83,7 @@ fn a_held_round_is_not_closed_until_its_release() {
 }
 
 #[test]
-fn a_distant_client_gets_its_draws_saved_while_others_draw_through_another_writer() {
+fn a_distant_client_gets_its_draws_saved_while_others_draw_through_another_producer() {
     const COMMIT_DELAY_MS: u64 = 40;
     for (delay_ms, round_step) in [(150, 1), (150, 2), (1_500, 1)] {
         let (mut near_gate, mut ledger) = create_on_demand_gate();
@@ -103,7 +103,7 @@ fn a_distant_client_gets_its_draws_saved_while_others_draw_through_another_write
             let near_round = Round(near_gate.get_taken_round().0 + round_step);
             assert!(submit_draw(&mut near_gate, near_round, unix_ms));
             if unix_ms % delay_ms == 0 {
-                // A draw on a round that the other writer has closed is admitted, and then late.
+                // A draw on a round that the other producer has closed is admitted, and then late.
                 let is_open = distant_round > near_gate.get_releasable_round();
                 results.push(submit_draw(&mut distant_gate, distant_round, unix_ms) && is_open);
                 distant_round = distant_gate.get_taken_round().get_next();

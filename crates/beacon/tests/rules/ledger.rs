@@ -1,4 +1,4 @@
-//! The state at each height and the state of draws, with time from the writers.
+//! The state at each height and the state of draws, with time from the producers.
 
 use proptest::prelude::*;
 use wildgate_beacon::{BeaconLedger, DrawState, TAKEOVER_ROUND_COUNT};
@@ -14,7 +14,7 @@ const LAG: u64 = 4;
 struct TestChain(BeaconLedger);
 
 pub fn build_header(producer: u16, round: u64, verified_height: u64) -> BatchHeader {
-    let clock = Some(WriterClock { round: Round(round), verified_height: Height(verified_height) });
+    let clock = Some(ProducerClock { round: Round(round), verified_height: Height(verified_height) });
     BatchHeader { producer: ProducerId(producer), clock, ..BatchHeader::default() }
 }
 
@@ -77,7 +77,7 @@ fn a_leader_cannot_select_an_old_round_or_missing_with_its_time() {
 }
 
 #[test]
-fn a_leader_cannot_select_an_old_round_or_missing_with_the_held_header_of_a_stopped_writer() {
+fn a_leader_cannot_select_an_old_round_or_missing_with_the_held_header_of_a_stopped_producer() {
     for (clock_round, expected) in [(100, Some(100)), (200, None)] {
         let mut chain = TestChain::new(BeaconMode::Periodic);
         chain.append_clock(&[], 7);
@@ -97,7 +97,7 @@ fn neither_a_far_future_round_nor_one_wrong_clock_reading_hides_later_values() {
 }
 
 #[test]
-fn a_draw_is_pending_until_its_writer_has_read_the_clock_after_the_commit() {
+fn a_draw_is_pending_until_its_producer_has_read_the_clock_after_the_commit() {
     for (covering_round, expected) in [(4, false), (5, true), (6, true)] {
         let mut chain = TestChain::new(BeaconMode::Periodic);
         chain.append_block(&[], [build_draw_header(0, 4, 0)]);
@@ -118,7 +118,7 @@ fn a_header_with_cutoffs_covers_only_the_draws_that_they_name() {
     chain.publish_round(5);
     let cutoffs = [(4, 1), (5, 2)].map(|(round, height)| Cutoff {
         producer: ProducerId(0),
-        clock: WriterClock { round: Round(round), verified_height: Height(height) },
+        clock: ProducerClock { round: Round(round), verified_height: Height(height) },
     });
     let header =
         BatchHeader { notice: Some(DrawNotice::Cutoffs(cutoffs.to_vec())), ..build_header(1, 99, 8) };
@@ -127,7 +127,7 @@ fn a_header_with_cutoffs_covers_only_the_draws_that_they_name() {
 }
 
 #[test]
-fn another_writer_covers_the_draws_of_a_silent_one_only_much_later() {
+fn another_producer_covers_the_draws_of_a_silent_one_only_much_later() {
     let mut chain = TestChain::new(BeaconMode::Periodic);
     chain.append_block(&[], [build_draw_header(0, 4, 0)]);
     [5, 900].into_iter().for_each(|round| chain.publish_round(round));
@@ -194,7 +194,7 @@ fn the_next_draw_round_skips_what_is_committed_ahead_of_the_clock() {
 }
 
 #[test]
-fn a_round_stays_due_after_the_clock_steps_back_only_if_operators_and_a_writer_agreed() {
+fn a_round_stays_due_after_the_clock_steps_back_only_if_operators_and_a_producer_agreed() {
     let (mut chain, unix_ms) = (TestChain::new(BeaconMode::Periodic), get_time_ms(3));
     let get_rounds = |chain: &TestChain| {
         [chain.0.get_due_round(unix_ms).0, chain.0.find_next_draw_round(unix_ms, Round(0)).0]

@@ -105,7 +105,7 @@ fn only_the_newest_due_round_is_selected() {
     [1, 3, 2, 9].into_iter().for_each(|round| leader.receive_round(round));
     assert_eq!(leader.select_round(8, &[]), Some(3));
     assert_eq!(leader.select_round(8, &[2]), Some(3));
-    assert_eq!(leader.select_round(8, &[3]), None, "older rounds are left to the writers");
+    assert_eq!(leader.select_round(8, &[3]), None, "older rounds are left to the producers");
     assert_eq!(leader.select_round(9, &[1, 2, 3]), Some(9));
 }
 
@@ -187,15 +187,15 @@ fn one_operator_with_invalid_signatures_pauses_no_check() {
 
 #[test]
 fn a_list_of_rounds_costs_one_pairing_check_and_a_false_one_is_singled_out() {
-    let mut writer = Leader::new();
-    (1..=6).for_each(|round| writer.receive_round(round));
-    (0..2).for_each(|operator| _ = writer.receive_attestation(operator, 5, 50));
-    writer.pool.verify_rounds(writer.now, &[1, 2, 3].map(Round));
-    assert_eq!(writer.count_pairings(), 1);
-    writer.pool.verify_rounds(writer.now, &[4, 5, 6].map(Round));
-    writer.pool.verify_rounds(writer.now + FAILED_CHECK_PAUSE, &[5, 6].map(Round));
-    let rounds: Vec<_> = (1..=6).filter(|&round| writer.pool.build_entry(Round(round)).is_some()).collect();
-    assert_eq!((rounds, writer.pool.take_misconduct().len()), (vec![1, 2, 3, 4, 6], 2));
+    let mut producer = Leader::new();
+    (1..=6).for_each(|round| producer.receive_round(round));
+    (0..2).for_each(|operator| _ = producer.receive_attestation(operator, 5, 50));
+    producer.pool.verify_rounds(producer.now, &[1, 2, 3].map(Round));
+    assert_eq!(producer.count_pairings(), 1);
+    producer.pool.verify_rounds(producer.now, &[4, 5, 6].map(Round));
+    producer.pool.verify_rounds(producer.now + FAILED_CHECK_PAUSE, &[5, 6].map(Round));
+    let rounds: Vec<_> = (1..=6).filter(|&round| producer.pool.build_entry(Round(round)).is_some()).collect();
+    assert_eq!((rounds, producer.pool.take_misconduct().len()), (vec![1, 2, 3, 4, 6], 2));
 }
 
 #[test]

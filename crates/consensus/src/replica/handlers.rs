@@ -148,7 +148,7 @@ impl Replica {
             Message::TransferNotice { timeout_ms } => {
                 let epoch_length = self.context.committee.get_parameters().epoch_length;
                 let timeout = Duration::from_millis(timeout_ms.into());
-                self.context.timing.extend_turns(now, producer, timeout, epoch_length)
+                self.context.timing.extend_views(now, producer, timeout, epoch_length)
             }
             Message::ProgressRequest { first_height } => {
                 self.answer_progress_request(producer, first_height, history)

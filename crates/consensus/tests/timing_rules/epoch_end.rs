@@ -68,7 +68,7 @@ fn light_client_starts_no_epoch_on_one_certificate() {
     let mut fixture = start_voter(EPOCH_LENGTH);
     let mut light_client = LightClient::new(fixture.replica.get_committee().clone());
     light_client.apply_sync_info(&certify_block_on_forgery(&mut fixture, 0)).unwrap();
-    assert!(!light_client.end_outgoing_turn());
+    assert!(!light_client.end_outgoing_view());
     assert_eq!(light_client.get_view(), get_view(0));
 }
 

@@ -219,7 +219,7 @@ impl Fixture {
             record_count: draw_count,
             draw_count,
             shards_root: shards.get_root(),
-            clock: Some(WriterClock::default()),
+            clock: Some(ProducerClock::default()),
             ..BatchHeader::default()
         };
         let keys = NodeKeys::derive_from_seed(SEED, Peer::Producer(ProducerId(0)));

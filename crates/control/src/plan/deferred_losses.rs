@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{ActiveFault, FaultPlan, Moment, to_milliseconds};
+use super::{ActiveFault, FaultPlan, Timestamp, to_milliseconds};
 use crate::scenario::Scenario;
 
 impl ActiveFault {
@@ -50,7 +50,7 @@ impl FaultPlan {
 
     /// Lets the deferred losses happen, with their `duration` from `now`. If a machine has returned with too many
     /// losses, or with a target that no longer counts as lost, their faults end instead, and scheduled ones are postponed.
-    pub fn resolve_deferred_losses(&mut self, scenario: &Scenario, missing: &BTreeSet<u16>, now: Moment) {
+    pub fn resolve_deferred_losses(&mut self, scenario: &Scenario, missing: &BTreeSet<u16>, now: Timestamp) {
         let is_tolerated = self.tolerates_loss_of(scenario, missing);
         for active in self.active.iter_mut().filter(|active| is_tolerated && active.is_resolvable(missing)) {
             let mut losses = active.record.targets.iter().zip(&active.loss_numbers);

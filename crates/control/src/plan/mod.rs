@@ -37,9 +37,9 @@ const MAX_COMMAND_COUNT: usize = 64;
 /// How long after its end a short fault is still applied once, by a machine that gets it only then.
 const LATE_START_MS: u64 = 1_000;
 
-/// One moment on the network clock and on the wall clock, with the leader at that moment.
+/// One instant on the network clock and on the wall clock, with the leader at that instant.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Moment {
+pub struct Timestamp {
     pub clock_ms: u64,
     pub unix_ms: u64,
     pub leader: Option<ValidatorIndex>,
@@ -197,7 +197,7 @@ impl FaultPlan {
             if is_resumed && plan.schedule[index].fault.destroys_validator_state() {
                 plan.schedule[index].postpone_until_ready();
             } else {
-                plan.fire_entry(scenario, index, None, Moment::default());
+                plan.fire_entry(scenario, index, None, Timestamp::default());
             }
         }
         plan.start_write_triggers(scenario);
@@ -300,7 +300,7 @@ impl FaultPlan {
     }
 
     /// Starts the scheduled faults that are due. Repeats that were missed are skipped.
-    pub fn fire_due(&mut self, scenario: &Scenario, now: Moment) {
+    pub fn fire_due(&mut self, scenario: &Scenario, now: Timestamp) {
         let Some(elapsed_ms) = self.ready_clock_ms.and_then(|ready_ms| now.clock_ms.checked_sub(ready_ms))
         else {
             return;
@@ -326,7 +326,7 @@ impl FaultPlan {
         &mut self,
         scenario: &Scenario,
         fault: Fault,
-        now: Moment,
+        now: Timestamp,
     ) -> Result<FaultId, FieldError> {
         for (field, is_set) in [
             ("at", fault.at.is_some()),
@@ -391,7 +391,7 @@ impl FaultPlan {
         }
     }
 
-    fn fire_entry(&mut self, scenario: &Scenario, index: usize, scheduled_ms: Option<u64>, now: Moment) {
+    fn fire_entry(&mut self, scenario: &Scenario, index: usize, scheduled_ms: Option<u64>, now: Timestamp) {
         let fault = self.schedule[index].fault.clone();
         let targets = match self.lasting.hostile_targets.get(&index) {
             Some(targets) => Ok(targets.clone()),
@@ -446,7 +446,7 @@ impl FaultPlan {
         scenario: &Scenario,
         fault: &Fault,
         label: &str,
-        now: Moment,
+        now: Timestamp,
     ) -> Result<Vec<u16>, FieldError> {
         let role = fault.get_target_role();
         let all_indexes = 0..scenario.get_node_count(role);
@@ -507,7 +507,7 @@ impl FaultPlan {
         Ok(())
     }
 
-    fn start_fault(&mut self, fault: Fault, targets: Vec<u16>, now: Moment) -> &mut ActiveFault {
+    fn start_fault(&mut self, fault: Fault, targets: Vec<u16>, now: Timestamp) -> &mut ActiveFault {
         self.lasting.record_fault(&fault, &targets);
         let lost_targets = targets.iter().filter(|_| fault.destroys_validator_state());
         let loss_numbers = lost_targets.map(|index| self.lasting.get_loss_number(*index)).collect();

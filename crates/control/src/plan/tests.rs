@@ -25,11 +25,11 @@ fn create_ready_plan(scenario: &Scenario) -> FaultPlan {
 
 fn advance_clock(plan: &mut FaultPlan, scenario: &Scenario, clock_ms: u64) {
     plan.remove_expired(clock_ms);
-    plan.fire_due(scenario, Moment { clock_ms, ..Moment::default() });
+    plan.fire_due(scenario, Timestamp { clock_ms, ..Timestamp::default() });
 }
 
 fn request_fault(plan: &mut FaultPlan, scenario: &Scenario, fault: Value) -> Result<FaultId, FieldError> {
-    plan.start_requested(scenario, serde_json::from_value(fault).unwrap(), Moment::default())
+    plan.start_requested(scenario, serde_json::from_value(fault).unwrap(), Timestamp::default())
 }
 
 /// Lets every validator that is not down recover its state.

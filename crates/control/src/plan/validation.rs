@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{FaultPlan, Moment, PersistentFaultState, READY_TIMEOUT};
+use super::{FaultPlan, PersistentFaultState, READY_TIMEOUT, Timestamp};
 use crate::fault::FaultType;
 use crate::input::{FieldError, check_field};
 use crate::role::Role;
@@ -19,7 +19,7 @@ pub(crate) fn validate_scenario(scenario: &Scenario) -> Result<(), FieldError> {
 fn validate_rollbacks(scenario: &Scenario, plan: &FaultPlan) -> Result<(), FieldError> {
     for (index, fault) in scenario.faults.iter().enumerate().filter(|(_, fault)| fault.is_rollback()) {
         // This leaves out "leader", which may be a hostile validator.
-        if let Ok(targets) = plan.select_targets(scenario, fault, "", Moment::default()) {
+        if let Ok(targets) = plan.select_targets(scenario, fault, "", Timestamp::default()) {
             let result = plan.lasting.check_byzantine_limit(scenario, &targets, BTreeSet::new());
             result.map_err(|error| error.locate_in_faults(index))?;
         }

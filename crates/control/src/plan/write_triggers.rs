@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use wildgate_node::{RequestAction, RequestFilter, RequestLimit, format_request_counter};
 
-use super::{AppCounters, FaultPlan, Moment};
+use super::{AppCounters, FaultPlan, Timestamp};
 use crate::fault::{Effect, Fault, Selector};
 use crate::role::Role;
 use crate::scenario::Scenario;
@@ -33,7 +33,7 @@ impl FaultPlan {
                 is_optional: true,
             };
             let gateways = (0..scenario.get_node_count(Role::Gateway)).collect();
-            let trigger = self.start_fault(Fault::new(effect, Selector::All), gateways, Moment::default());
+            let trigger = self.start_fault(Fault::new(effect, Selector::All), gateways, Timestamp::default());
             (trigger.trigger_number, trigger.record.is_from_scenario) = (Some(write_number), true);
         }
     }

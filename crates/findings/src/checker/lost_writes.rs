@@ -383,7 +383,7 @@ impl LostWrite {
         }
     }
 
-    fn judge_copies(&self) -> OpenFact {
+    fn check_copies(&self) -> OpenFact {
         let is_concurrent = |copy: &SavedRecord| {
             // A gateway may read a disconnect just after the next request, but before that is saved.
             let time_us = if self.get_first_end().is_crash { copy.arrival.latest_us } else { copy.saved_us };
@@ -450,7 +450,7 @@ impl LostWrite {
             let is_replaced =
                 self.open_count == 0 && self.copies.values().all(|copy| copy.arrival.latest_us >= end_us);
             let is_settled = is_replaced && (report.is_final || attempt.get_idempotency_key().is_none());
-            let copy_fact = open_fact.or(self.judge_copies()).or(retry_fact.filter(|_| !is_settled));
+            let copy_fact = open_fact.or(self.check_copies()).or(retry_fact.filter(|_| !is_settled));
             add_finding(report, FindingName::DuplicateWrite, copy_fact);
             if copy_fact.is_none()
                 || self.is_read

@@ -176,7 +176,7 @@ impl StormTable {
             {
                 continue;
             }
-            report.add_finding((name, storm.judge_storm(report)), exchange.list_keys(), |context| {
+            report.add_finding((name, storm.check_storm(report)), exchange.list_keys(), |context| {
                 let response = exchange.end.get().map(|end| &end.response);
                 let subject = match exchange.request.write {
                     Some(_) => "a write".to_owned(),
@@ -218,7 +218,7 @@ impl Storm {
         self.end_us.saturating_add(margin_us)
     }
 
-    fn judge_storm(&self, report: &Report) -> OpenFact {
+    fn check_storm(&self, report: &Report) -> OpenFact {
         let (limit, task_count) = (get_repeat_limit(&self.exchange), self.max_period_repeat_count + 1);
         // A loop ends with its first answer, but equal requests without a key may also be later polls.
         let task_answer_count = if limit == KEY_REPEAT_COUNT { 2 } else { task_count / 2 };

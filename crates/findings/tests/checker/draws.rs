@@ -224,7 +224,7 @@ fn step_of_the_wall_clock_is_no_pause_of_the_app() {
 }
 
 #[test]
-fn refused_draw_is_judged_as_of_its_first_attempt() {
+fn refused_draw_is_checked_as_of_its_first_attempt() {
     for (key, level) in [("second", Proven), ("new key", Suspected)] {
         let mut trace = save_first_draw();
         trace.wait_for_draw(0, 10_000);

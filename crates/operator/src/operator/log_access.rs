@@ -1,4 +1,4 @@
-//! Connects the `SigningLog` to the rounds, the writers, the other operators and the owner's disk.
+//! Connects the `SigningLog` to the rounds, the producers, the other operators and the owner's disk.
 
 use wildgate_types::{CutoffReply, Message, OperatorIndex, Peer, Round};
 
@@ -47,7 +47,7 @@ impl Operator {
 
     pub(super) fn send_replies(&mut self, replies: Vec<(Peer, CutoffReply)>) {
         self.messages
-            .extend(replies.into_iter().map(|(writer, reply)| (writer, Message::CutoffReply(reply))));
+            .extend(replies.into_iter().map(|(sender, reply)| (sender, Message::CutoffReply(reply))));
     }
 
     pub(super) fn request_missing_copies(&mut self) {

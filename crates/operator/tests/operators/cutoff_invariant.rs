@@ -23,12 +23,12 @@ enum Action {
     DriftOperators,
     LeakRound,
     StepClocks,
-    StopWriter(Failure),
-    PauseWriter,
-    ResumeWriter,
+    StopProducer(Failure),
+    PauseProducer,
+    ResumeProducer,
     ChangeDelays,
     TakeLease,
-    /// The holder crashes before it sees the commit of its draw, and the other writer takes the lease.
+    /// The holder crashes before it sees the commit of its draw, and the other producer takes the lease.
     FailHolder,
 }
 
@@ -41,7 +41,7 @@ const ORDINARY_ACTIONS: &[Action] = &[
     RequestRound,
     ResumeOperators,
     ResumeOperators,
-    ResumeWriter,
+    ResumeProducer,
     StallOperators,
 ];
 /// Each leaves every clock and every file intact.
@@ -49,17 +49,17 @@ const OUTAGE_ACTIONS: &[Action] = &[StopOperators(Failure::Crash), PauseOperator
 const LOSS_ACTIONS: &[Action] = &[
     StopOperators(Failure::PowerLoss),
     StopOperators(Failure::Wipe),
-    StopWriter(Failure::Crash),
-    StopWriter(Failure::PowerLoss),
-    StopWriter(Failure::Wipe),
-    PauseWriter,
+    StopProducer(Failure::Crash),
+    StopProducer(Failure::PowerLoss),
+    StopProducer(Failure::Wipe),
+    PauseProducer,
     ChangeDelays,
 ];
 const EARLY_ROUND_ACTIONS: &[Action] = &[DriftOperators, LeakRound, StepClocks];
 
 struct RandomRun {
     network: DrawNetwork,
-    /// Each with the time from its commit to the true due time of its round, and whether its writer was running.
+    /// Each with the time from its commit to the true due time of its round, and whether its producer was running.
     draws: Vec<(SavedDraw, i64, bool)>,
 }
 
@@ -75,18 +75,18 @@ impl RandomRun {
     fn apply_action(&mut self, action: Action) {
         let rounds = [self.select_round(), self.select_round()];
         let network = &mut self.network;
-        let (count, writer) = (network.generator.random_range(1..=3), network.generator.random_range(0..2));
+        let (count, producer) = (network.generator.random_range(1..=3), network.generator.random_range(0..2));
         let indexes = Vec::from_iter(ALL_OPERATORS.choose_multiple(&mut network.generator, count).copied());
         let offset_ms = network.generator.random_range(-12_000..=12_000);
         match action {
             SaveDraws => {
-                let draws = network.save_draws(writer, &rounds[..count.div_ceil(2)]);
+                let draws = network.save_draws(producer, &rounds[..count.div_ceil(2)]);
                 let compute_lead_ms =
                     |draw: SavedDraw| ((draw.round.0 - 1) * PERIOD_MS) as i64 - network.time_ms as i64;
                 self.draws.extend(
                     draws
                         .into_iter()
-                        .map(|draw| (draw, compute_lead_ms(draw), network.is_writer_running(writer))),
+                        .map(|draw| (draw, compute_lead_ms(draw), network.is_producer_running(producer))),
                 );
             }
             RequestRound => network.request_round(indexes[0], rounds[0]),
@@ -109,24 +109,24 @@ impl RandomRun {
                 indexes
                     .iter()
                     .for_each(|&index| network.operators[index].machine.clock_offset_ms = offset_ms);
-                network.writers[writer].machine.clock_offset_ms = -offset_ms.abs();
+                network.producers[producer].machine.clock_offset_ms = -offset_ms.abs();
             }
-            StopWriter(failure) => network.stop_writer(writer, failure),
-            PauseWriter => network.writers[writer].machine.is_paused = true,
-            ResumeWriter => resume_writer(network, writer),
-            TakeLease => network.lease_holder = Some(ProducerId(writer as u16)),
+            StopProducer(failure) => network.stop_producer(producer, failure),
+            PauseProducer => network.producers[producer].machine.is_paused = true,
+            ResumeProducer => resume_producer(network, producer),
+            TakeLease => network.lease_holder = Some(ProducerId(producer as u16)),
             FailHolder => {
-                (0..2).for_each(|index| resume_writer(network, index));
-                network.lease_holder = Some(ProducerId(writer as u16));
+                (0..2).for_each(|index| resume_producer(network, index));
+                network.lease_holder = Some(ProducerId(producer as u16));
                 network.run_for(100);
-                network.stop_writer(writer, Failure::Crash);
-                let draw = network.save_draws(writer, &rounds[..1])[0];
+                network.stop_producer(producer, Failure::Crash);
+                let draw = network.save_draws(producer, &rounds[..1])[0];
                 let lead_ms = ((draw.round.0 - 1) * PERIOD_MS) as i64 - network.time_ms as i64;
                 self.draws.push((draw, lead_ms, true));
                 network.run_for(700);
-                network.lease_holder = Some(ProducerId(1 - writer as u16));
+                network.lease_holder = Some(ProducerId(1 - producer as u16));
                 network.run_for(count as u64 * 2_000);
-                network.start_writer(writer);
+                network.start_producer(producer);
             }
             ChangeDelays => {
                 let mut select_limit_ms = || *[20, 200, 3_000].choose(&mut network.generator).unwrap();
@@ -143,17 +143,17 @@ fn resume_operators(network: &mut DrawNetwork, indexes: &[usize]) {
     indexes.iter().for_each(|&index| network.operators[index].has_disk_error = false);
 }
 
-fn resume_writer(network: &mut DrawNetwork, index: usize) {
-    network.writers[index].machine.is_paused = false;
-    network.start_writer(index);
+fn resume_producer(network: &mut DrawNetwork, index: usize) {
+    network.producers[index].machine.is_paused = false;
+    network.start_producer(index);
 }
 
 #[derive(Debug, Default)]
 struct DrawCounts {
     known: usize,
-    /// Known, and saved at least 1 s before the due time, so that no writer's clock flags them.
+    /// Known, and saved at least 1 s before the due time, so that no producer's clock flags them.
     known_early: usize,
-    /// Not known, and saved at least 1 s before the due time, while their writer was running.
+    /// Not known, and saved at least 1 s before the due time, while their producer was running.
     timely: usize,
     timely_and_late: usize,
 }
@@ -177,7 +177,7 @@ fn run_seeds(action_groups: &[&[Action]], prepare_network: impl Fn(&mut DrawNetw
             run.network.run_for(pause_ms);
         }
         resume_operators(&mut run.network, &ALL_OPERATORS);
-        (0..2).for_each(|index| resume_writer(&mut run.network, index));
+        (0..2).for_each(|index| resume_producer(&mut run.network, index));
         run.network.wait_for_cutoffs();
         for (draw, lead_ms, was_observed) in run.draws {
             let (is_late, is_early) = (run.network.is_late(draw), lead_ms >= 1_000);

@@ -78,7 +78,7 @@ fn a_stream_of_draws_and_the_requests_for_old_rounds_cause_few_writes() {
 #[test]
 fn a_delayed_answer_describes_the_time_of_the_commit() {
     let mut network = DrawNetwork::new(1);
-    network.writers[0].machine.clock_offset_ms = -3_000;
+    network.producers[0].machine.clock_offset_ms = -3_000;
     network.pause_operators(&ALL_OPERATORS, true);
     let draws = [network.save_draw(2), network.save_draw(3)];
     network.run_for(30_000);
@@ -170,13 +170,13 @@ fn an_operator_without_its_file_answers_only_with_both_copies_even_after_a_resta
 fn a_leak_that_overtakes_the_query_exempts_the_selected_draw() {
     for failure in [Failure::Crash, Failure::PowerLoss] {
         let mut network = DrawNetwork::new(1);
-        network.writers[0].machine.is_paused = true;
+        network.producers[0].machine.is_paused = true;
         let selected_draw = network.save_draw(50);
         network.leak_round(&ALL_OPERATORS, selected_draw);
         network.run_for(200);
         restart_operators(&mut network, &ALL_OPERATORS, failure);
         let later_draw = network.save_draw(50);
-        network.writers[0].machine.is_paused = false;
+        network.producers[0].machine.is_paused = false;
         network.wait_for_cutoffs();
         assert_eq!([selected_draw, later_draw].map(|draw| network.is_late(draw)), [false, true]);
     }
@@ -203,32 +203,32 @@ fn a_successor_states_the_cutoff_of_a_header_that_the_leader_holds() {
         FAILURES.into_iter().flat_map(|failure| [(failure, false), (failure, true)])
     {
         let mut network = DrawNetwork::new(1);
-        network.stop_writer(1, Failure::Crash);
-        network.writers[0].is_censored = true;
+        network.stop_producer(1, Failure::Crash);
+        network.producers[0].is_censored = true;
         let draw = network.save_draw(4);
         network.run_for(500);
-        network.stop_writer(0, failure);
+        network.stop_producer(0, failure);
         network.run_past_round(5);
         restart_operators(&mut network, &[1, 2], Failure::PowerLoss);
         restart_operators(&mut network, &[0], failure);
-        network.start_writer(usize::from(has_takeover));
+        network.start_producer(usize::from(has_takeover));
         network.wait_for_cutoffs();
-        assert_eq!(network.cutoffs, network.writers[0].censored_cutoffs, "failure is {failure:?}");
+        assert_eq!(network.cutoffs, network.producers[0].censored_cutoffs, "failure is {failure:?}");
         assert!(!network.is_late(draw) && network.payload_load_count == 0);
     }
 }
 
 #[test]
-fn a_time_that_reached_no_operator_survives_in_the_writers_file() {
+fn a_time_that_reached_no_operator_survives_in_the_producers_file() {
     for (failure, expected) in FAILURES.into_iter().zip([false, false, true]) {
         let mut network = DrawNetwork::new(1);
         network.stop_operators(&ALL_OPERATORS, Failure::PowerLoss);
         let draw = network.save_draw(4);
         network.run_for(100);
-        network.stop_writer(0, failure);
+        network.stop_producer(0, failure);
         network.run_past_round(6);
         network.start_operators(&ALL_OPERATORS);
-        network.start_writer(0);
+        network.start_producer(0);
         network.wait_for_cutoffs();
         assert_eq!(network.is_late(draw), expected, "failure is {failure:?}");
     }
@@ -241,24 +241,24 @@ fn a_stored_time_of_another_chain_covers_no_draw() {
         network.pause_operators(&ALL_OPERATORS, true);
         network.save_draw(4);
         network.run_for(100);
-        let mut file = network.writers[0].file.clone();
+        let mut file = network.producers[0].file.clone();
         file.1[0].block_hash = block_hash;
 
         let mut network = DrawNetwork::new(1);
-        network.stop_writer(0, Failure::Crash);
+        network.stop_producer(0, Failure::Crash);
         network.run_past_round(4);
         let draw = network.save_draw(4);
-        network.writers[0].file = file;
-        network.start_writer(0);
+        network.producers[0].file = file;
+        network.start_producer(0);
         network.wait_for_cutoffs();
         assert!(network.is_late(draw));
     }
 }
 
 #[test]
-fn another_writer_takes_over_only_old_draws_and_uses_its_own_commit_times() {
+fn another_producer_takes_over_only_old_draws_and_uses_its_own_commit_times() {
     let mut network = DrawNetwork::new(1);
-    network.stop_writer(0, Failure::Wipe);
+    network.stop_producer(0, Failure::Wipe);
     let draw = network.save_draw(4);
     network.run_past_round(1 + TAKEOVER_ROUND_COUNT);
     assert!(network.cutoffs.is_empty());
@@ -271,7 +271,7 @@ fn the_holder_of_the_lease_takes_over_at_once_only_the_draws_of_a_former_holder(
     for was_holder in [true, false] {
         let mut network = DrawNetwork::new(1);
         network.lease_holder = was_holder.then_some(ProducerId(0));
-        network.stop_writer(0, Failure::Crash);
+        network.stop_producer(0, Failure::Crash);
         let draw = network.save_draw(4);
         network.run_for(1_000);
         assert!(network.cutoffs.is_empty());
@@ -285,9 +285,9 @@ fn the_holder_of_the_lease_takes_over_at_once_only_the_draws_of_a_former_holder(
 fn a_successor_loads_the_payloads_if_a_round_was_signed_early() {
     let mut network = DrawNetwork::new(1);
     publish_early_round(&mut network, 50);
-    network.stop_writer(0, Failure::Crash);
+    network.stop_producer(0, Failure::Crash);
     let draws = [49, 50, 51].map(|round| network.save_draw(round));
-    network.start_writer(0);
+    network.start_producer(0);
     network.wait_for_cutoffs();
     assert_eq!(
         (draws.map(|draw| network.is_late(draw)), network.payload_load_count),
@@ -296,12 +296,12 @@ fn a_successor_loads_the_payloads_if_a_round_was_signed_early() {
 }
 
 #[test]
-fn a_writers_clock_that_was_ahead_flags_only_the_draws_of_that_time() {
+fn a_producers_clock_that_was_ahead_flags_only_the_draws_of_that_time() {
     let mut network = DrawNetwork::new(1);
-    network.writers[0].machine.clock_offset_ms = 3_600_000;
+    network.producers[0].machine.clock_offset_ms = 3_600_000;
     let first_draw = network.save_draw(4);
     network.run_for(20);
-    network.writers[0].machine.clock_offset_ms = 0;
+    network.producers[0].machine.clock_offset_ms = 0;
     network.wait_for_cutoffs();
     let second_draw = network.save_draw(4);
     network.wait_for_cutoffs();
@@ -309,7 +309,7 @@ fn a_writers_clock_that_was_ahead_flags_only_the_draws_of_that_time() {
 }
 
 #[test]
-fn the_draws_of_a_long_outage_keep_their_flags_across_a_restart_of_the_writer() {
+fn the_draws_of_a_long_outage_keep_their_flags_across_a_restart_of_the_producer() {
     let mut network = DrawNetwork::new(1);
     network.stop_operators(&[0, 1], Failure::Crash);
     let save_draw = |_| {
@@ -318,9 +318,9 @@ fn the_draws_of_a_long_outage_keep_their_flags_across_a_restart_of_the_writer() 
     };
     let draws = Vec::from_iter((0..20 * MAX_CUTOFF_QUERY_COUNT).map(save_draw));
     network.run_for(30_000);
-    assert!(network.writers[0].file.1.len() < 2 * MAX_CUTOFF_QUERY_COUNT);
-    network.stop_writer(0, Failure::Crash);
-    network.start_writer(0);
+    assert!(network.producers[0].file.1.len() < 2 * MAX_CUTOFF_QUERY_COUNT);
+    network.stop_producer(0, Failure::Crash);
+    network.start_producer(0);
     network.start_operators(&[0, 1]);
     assert!(network.wait_for_cutoffs() < 15_000);
     assert!(draws.into_iter().all(|draw| !network.is_late(draw)));

@@ -89,7 +89,7 @@ pub enum Failure {
     Wipe,
 }
 
-/// What the machines of operators and writers have in common.
+/// What the machines of operators and producers have in common.
 #[derive(Default)]
 pub struct Machine {
     pub is_paused: bool,
@@ -138,7 +138,7 @@ impl OperatorNode {
 }
 
 #[derive(Default)]
-pub struct WriterNode {
+pub struct ProducerNode {
     pub machine: Machine,
     process: Option<CutoffCollector>,
     /// `clocks.bin`, with the network's time to which its ages refer.
@@ -165,7 +165,7 @@ pub struct DrawNetwork {
     pub max_delay_ms: u64,
     pub max_write_ms: u64,
     pub operators: [OperatorNode; 3],
-    pub writers: [WriterNode; 2],
+    pub producers: [ProducerNode; 2],
     pub lease_holder: Option<ProducerId>,
     pub ledger: BeaconLedger,
     pub cutoffs: Vec<Cutoff>,
@@ -183,7 +183,7 @@ impl DrawNetwork {
             max_delay_ms: TICK_MS,
             max_write_ms: TICK_MS,
             operators: Default::default(),
-            writers: Default::default(),
+            producers: Default::default(),
             lease_holder: None,
             ledger: BeaconLedger::new(&COMMITTEE),
             cutoffs: Vec::new(),
@@ -193,7 +193,7 @@ impl DrawNetwork {
         };
         network.operators.iter_mut().for_each(|node| node.file.entries.push(LogEntry::Complete));
         network.start_operators(&ALL_OPERATORS);
-        (0..2).for_each(|index| network.start_writer(index));
+        (0..2).for_each(|index| network.start_producer(index));
         network.run_for(PERIOD_MS + 1_000);
         network
     }
@@ -238,9 +238,9 @@ impl DrawNetwork {
         indexes.iter().for_each(|&index| self.operators[index].machine.is_paused = is_paused);
     }
 
-    /// Has no effect on a running writer.
-    pub fn start_writer(&mut self, index: usize) {
-        let node = &mut self.writers[index];
+    /// Has no effect on a running producer.
+    pub fn start_producer(&mut self, index: usize) {
+        let node = &mut self.producers[index];
         let (write_ms, times) = &node.file;
         let convert_time = |time: &CommitTime| {
             let age = time.age + Duration::from_millis(self.time_ms - write_ms);
@@ -251,12 +251,12 @@ impl DrawNetwork {
         node.process.get_or_insert_with(|| CutoffCollector::new(ProducerId(index as u16), uptime, times));
     }
 
-    pub fn is_writer_running(&self, index: usize) -> bool {
-        self.writers[index].process.is_some() && !self.writers[index].machine.is_paused
+    pub fn is_producer_running(&self, index: usize) -> bool {
+        self.producers[index].process.is_some() && !self.producers[index].machine.is_paused
     }
 
-    pub fn stop_writer(&mut self, index: usize, failure: Failure) {
-        let node = &mut self.writers[index];
+    pub fn stop_producer(&mut self, index: usize, failure: Failure) {
+        let node = &mut self.producers[index];
         (node.process, node.machine.is_paused, node.is_censored) = (None, false, false);
         node.machine.inbox.clear();
         if failure >= Failure::PowerLoss {
@@ -305,11 +305,11 @@ impl DrawNetwork {
         signers.len() >= 2
     }
 
-    fn append_header(&mut self, writer: usize, record_count: u32, cutoffs: Vec<Cutoff>) -> Block {
+    fn append_header(&mut self, producer: usize, record_count: u32, cutoffs: Vec<Cutoff>) -> Block {
         let height = self.ledger.get_height();
         let header = BatchHeader {
-            producer: ProducerId(writer as u16),
-            clock: Some(WriterClock { round: Round(self.get_due_round()), verified_height: height }),
+            producer: ProducerId(producer as u16),
+            clock: Some(ProducerClock { round: Round(self.get_due_round()), verified_height: height }),
             notice: Some(DrawNotice::Cutoffs(cutoffs)),
             record_count,
             draw_count: record_count,
@@ -329,11 +329,11 @@ impl DrawNetwork {
         block
     }
 
-    /// Commits one batch of `writer` with a draw on each of `rounds`. If that writer is down, its earlier process sent it.
-    pub fn save_draws(&mut self, writer: usize, rounds: &[u64]) -> Vec<SavedDraw> {
-        let block = self.append_header(writer, rounds.len() as u32, Vec::new());
+    /// Commits one batch of `producer` with a draw on each of `rounds`. If that producer is down, its earlier process sent it.
+    pub fn save_draws(&mut self, producer: usize, rounds: &[u64]) -> Vec<SavedDraw> {
+        let block = self.append_header(producer, rounds.len() as u32, Vec::new());
         let round_set = BTreeSet::from_iter(rounds.iter().copied().map(Round));
-        if let Some(collector) = &mut self.writers[writer].process {
+        if let Some(collector) = &mut self.producers[producer].process {
             collector.record_batch(block.first_position, &round_set);
         }
         self.payload_rounds.insert(block.first_position, round_set);
@@ -359,7 +359,7 @@ impl DrawNetwork {
     pub fn run_for(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms / TICK_MS {
             self.time_ms += TICK_MS;
-            (0..2).for_each(|index| self.run_writer(index));
+            (0..2).for_each(|index| self.run_producer(index));
             (0..3).for_each(|index| self.run_operator(index));
         }
     }
@@ -387,7 +387,7 @@ impl DrawNetwork {
                 (&mut node.machine, node.process.is_some())
             }
             Peer::Producer(index) => {
-                let node = &mut self.writers[index.to_usize()];
+                let node = &mut self.producers[index.to_usize()];
                 (&mut node.machine, node.process.is_some())
             }
             Peer::Validator(_) => return,
@@ -425,8 +425,8 @@ impl DrawNetwork {
         }
     }
 
-    fn run_writer(&mut self, index: usize) {
-        let node = &mut self.writers[index];
+    fn run_producer(&mut self, index: usize) {
+        let node = &mut self.producers[index];
         let Now { unix_ms, uptime } = node.machine.read_clocks(self.time_ms);
         let Some(collector) = node.process.as_mut().filter(|_| !node.machine.is_paused) else { return };
         while let Some((sender, message)) = node.machine.pop_message(self.time_ms) {

@@ -10,7 +10,7 @@ use crate::faults::build_leak_fault;
 
 /// The commit of a header with `round`, whose certificates `signer_count` validators have signed.
 fn build_closure(committee: &Committee, round: u64, signer_count: u16) -> Message {
-    let clock = Some(WriterClock { round: Round(round), verified_height: Height(0) });
+    let clock = Some(ProducerClock { round: Round(round), verified_height: Height(0) });
     let batch = SignedBatchHeader {
         header: BatchHeader { clock, ..BatchHeader::default() },
         signature: Default::default(),

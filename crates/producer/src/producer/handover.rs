@@ -14,7 +14,8 @@ impl<Reply> Producer<Reply> {
     /// Call before `handle_timer`, and after sending batches.
     /// `count_unsent_bytes` gives the bytes for a peer that have not left this machine.
     pub fn sample_upload(&mut self, now: Now, count_unsent_bytes: impl FnOnce(Peer) -> usize) {
-        let Some((_, leader)) = self.monitor.get_turn().filter(|_| self.has_uncommitted_batch()) else {
+        let Some((_, leader)) = self.monitor.get_view_and_leader().filter(|_| self.has_uncommitted_batch())
+        else {
             return;
         };
         let unsent_bytes = count_unsent_bytes(leader.into());
@@ -28,7 +29,7 @@ impl<Reply> Producer<Reply> {
     /// Selects the batches for the first block of `view`. With `has_batches`, its leader has been the standby.
     pub(super) fn start_delivery(&mut self, view: View, has_batches: bool) {
         if view.attempt > 0 {
-            self.delivery.window.record_failed_turn();
+            self.delivery.window.record_failed_view();
         }
         let delivered = self.stream.list_delivered();
         let first_bytes = if has_batches {
@@ -72,13 +73,13 @@ impl<Reply> Producer<Reply> {
         }
     }
 
-    /// On a slow network, the leader's successor gets the batches too while the turn is likely to end. Its connection is
+    /// On a slow network, the leader's successor gets the batches too while the view is likely to end. Its connection is
     /// then past slow start, and the handover has no backlog. A link on which uploads take long has no room for that copy.
     pub(super) fn update_standby(&mut self, now: Now) {
         let is_needed = self.monitor.is_network_slow()
             && self.monitor.transfer.get_timeout() < UPLOAD_IDLE_TIMEOUT
             && self.stream.get_oldest().is_some_and(|oldest| {
-                self.light_client.is_handover_near() || self.monitor.is_turn_at_risk(now.elapsed, oldest)
+                self.light_client.is_handover_near() || self.monitor.is_view_at_risk(now.elapsed, oldest)
             });
         let successor =
             is_needed.then(|| self.light_client.compute_successor()).flatten().filter(|&successor| {

@@ -1,4 +1,4 @@
-//! A writer's side of the write lease: taking it, losing it, and following the commits of its holder.
+//! A producer's side of the write lease: taking it, losing it, and following the commits of its holder.
 
 use std::time::Duration;
 
@@ -7,10 +7,10 @@ use wildgate_consensus::Now;
 use wildgate_types::Height;
 
 use super::Producer;
-use crate::share::compute_writer_spacing;
+use crate::share::compute_producer_spacing;
 use crate::{LeaseState, QueueAccess};
 
-/// The leader pushes a commit to all writers at once, so one that has not arrived after this time is withheld or lost.
+/// The leader pushes a commit to all producers at once, so one that has not arrived after this time is withheld or lost.
 const AWAITED_COMMIT_TIMEOUT: Duration = Duration::from_millis(50);
 const AWAITED_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -51,7 +51,7 @@ impl<Reply> Producer<Reply> {
             // The holder writes for all gateways, so it has a full share.
             let spacing = match generation {
                 Some(_) => Duration::ZERO,
-                None => compute_writer_spacing(self.producer, self.batcher.pacer.min_block_interval),
+                None => compute_producer_spacing(self.producer, self.batcher.pacer.min_block_interval),
             };
             (self.batcher.spacing, self.monitor.spacing) = (spacing, spacing);
         }

@@ -28,7 +28,7 @@ impl<Reply> Producer<Reply> {
         }
     }
 
-    /// Whether nothing that `progress` claims would change this writer's receipts, recipient or draws.
+    /// Whether nothing that `progress` claims would change this producer's receipts, recipient or draws.
     fn is_routine(&self, progress: &Progress) -> bool {
         let is_relevant = |header: &BatchHeader| {
             header.producer == self.producer

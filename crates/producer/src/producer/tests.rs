@@ -2,8 +2,8 @@ use wildgate_payload::{Record, Request, seal_batch};
 use wildgate_types::{
     AggregateSignature, BeaconEntry, Block, BlsSignature, CommitProof, CommittedSegment, Cutoff,
     CutoffAnswer, CutoffQuery, CutoffReply, DrawNotice, Epoch, FormatVersion, NodeKeys, OperatorIndex,
-    OperatorSignature, Parameters, Position, QuorumCertificate, Rank, ShareSigner, SignedBatchHeader,
-    SignerSet, SyncInfo, TimeoutCertificate, View, VoteSigner, WriterClock, generate_genesis,
+    OperatorSignature, Parameters, Position, ProducerClock, QuorumCertificate, Rank, ShareSigner,
+    SignedBatchHeader, SignerSet, SyncInfo, TimeoutCertificate, View, VoteSigner, generate_genesis,
 };
 
 use super::*;
@@ -31,10 +31,10 @@ struct Fixture {
 impl Fixture {
     /// The producer's fence is committed at height 1, and its output so far is discarded.
     fn start_active() -> Self {
-        Self::start_writer(ProducerId(0))
+        Self::start_producer(ProducerId(0))
     }
 
-    fn start_writer(producer: ProducerId) -> Self {
+    fn start_producer(producer: ProducerId) -> Self {
         let (mut fixture, fence) = Self::start_fencing(producer);
         fixture.append_block(vec![fence]);
         fixture.append_block(Vec::new());
@@ -244,8 +244,8 @@ fn report_next_commit(fixture: &mut Fixture) -> ProducerOutput<()> {
 }
 
 #[test]
-fn late_writer_verifies_other_commits_together_and_its_own_at_once() {
-    let mut fixture = Fixture::start_writer(ProducerId(30));
+fn late_producer_verifies_other_commits_together_and_its_own_at_once() {
+    let mut fixture = Fixture::start_producer(ProducerId(30));
     for _ in 0..3 {
         assert!(report_next_commit(&mut fixture).events.is_empty());
     }
@@ -264,9 +264,9 @@ fn late_writer_verifies_other_commits_together_and_its_own_at_once() {
 }
 
 #[test]
-fn first_writers_verify_each_commit_at_once() {
+fn first_producers_verify_each_commit_at_once() {
     for producer in [0, 1].map(ProducerId) {
-        assert_eq!(report_next_commit(&mut Fixture::start_writer(producer)).events.len(), 1);
+        assert_eq!(report_next_commit(&mut Fixture::start_producer(producer)).events.len(), 1);
     }
 }
 
@@ -315,7 +315,7 @@ fn list_clocks(batches: &[SignedBatchHeader]) -> Vec<(u64, u64)> {
 }
 
 #[test]
-fn an_idle_writer_states_each_round_once_and_never_a_lower_one() {
+fn an_idle_producer_states_each_round_once_and_never_a_lower_one() {
     let mut fixture = Fixture::start_active();
     let batches = fixture.send_due_batches(INTERVAL, 7);
     assert_eq!(list_clocks(&batches), [(7, 1)]);
@@ -356,7 +356,7 @@ fn a_draw_is_covered_once_the_operators_reply_and_its_lag_blocks_get_a_deadline(
     let batches = fixture.seal_batches(output);
     let cutoff = Cutoff {
         producer: ProducerId(0),
-        clock: WriterClock { round: Round(1), verified_height: Height(3) },
+        clock: ProducerClock { round: Round(1), verified_height: Height(3) },
     };
     assert_eq!(batches[0].header.notice, Some(DrawNotice::Cutoffs(vec![cutoff])));
     fixture.commit_batches(batches);
@@ -366,7 +366,7 @@ fn a_draw_is_covered_once_the_operators_reply_and_its_lag_blocks_get_a_deadline(
     let signers = [OperatorSignature { operator: OperatorIndex(0), signature: Default::default() }; 2];
     let mut batch = fixture.blocks[0].batches[0].clone();
     batch.header.producer = ProducerId(1);
-    batch.header.clock = Some(WriterClock { round: Round(1), verified_height: Height(0) });
+    batch.header.clock = Some(ProducerClock { round: Round(1), verified_height: Height(0) });
     batch.header.beacon_entries.push(BeaconEntry {
         round: Round(2),
         group_signature: Default::default(),

@@ -47,7 +47,7 @@ fn a_probe_reaches_every_validator_and_its_bytes_are_sent_once_per_relay() {
 fn first_entries_stay_within_home_groups_and_their_relays_are_the_prepared_signers() {
     let mut network = Network::new(100, 1);
     let signers = SignerSet::new(100, (33..100).map(ValidatorIndex));
-    let relays = network.layers.get_mut(&LEADER).unwrap().prepare_turn(&signers);
+    let relays = network.layers.get_mut(&LEADER).unwrap().prepare_own_view(&signers);
     assert!(relays.iter().all(|&relay| signers.contains(relay)), "{relays:?}");
     network.propose_block(LEADER, build_rank(1));
     for (sender, recipient, _) in network.list_transfers("entry") {
@@ -125,7 +125,7 @@ fn every_honest_reply_arrives_once_and_direct_attempts_soon_end_with_a_third_hos
             late_direct_count += usize::from(step > 4 && network.list_transfers("bundle").len() > 33);
         }
     }
-    assert!(late_direct_count <= 2, "{late_direct_count} direct attempts after a turn's fourth block");
+    assert!(late_direct_count <= 2, "{late_direct_count} direct attempts after a view's fourth block");
 }
 
 #[test]

@@ -32,7 +32,7 @@ impl Cluster {
         if let Peer::Producer(id) = identity
             && let Some(running) = &mut self.producers[id.to_usize()].running
         {
-            running.producer.set_turn_start_delay(layer.get_turn_start_delay());
+            running.producer.set_view_start_delay(layer.get_view_start_delay());
         }
         self.relay_layers.insert(endpoint, layer);
     }

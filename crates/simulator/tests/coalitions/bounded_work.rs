@@ -90,7 +90,7 @@ fn flood_by_33_of_100_adds_at_most_200_checks_per_second() {
     );
 }
 
-/// A turn's first rounds have the shortest deadlines, and the leader does its checks one after another.
+/// A view's first rounds have the shortest deadlines, and the leader does its checks one after another.
 #[test]
 fn flood_adds_few_checks_to_the_first_rounds_of_an_honest_leader() {
     let mut cluster = start_coalition(build_default_config(1, 100), 33, &[Behavior::FloodCertificates]);

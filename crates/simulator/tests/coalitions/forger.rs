@@ -51,12 +51,12 @@ impl Forger<'_> {
     }
 
     /// A view near the target's that a hostile validator leads.
-    fn draw_turn(&mut self) -> Option<(View, ValidatorIndex)> {
+    fn draw_view_and_leader(&mut self) -> Option<(View, ValidatorIndex)> {
         let view = self.target.get_view();
         let views = [view, view, view, view.get_next_attempt(), View::new(view.epoch.get_next(), 0)];
-        let turns =
+        let views =
             views.into_iter().filter_map(|view| Some((view, self.target.get_chain().compute_leader(view)?)));
-        turns.filter(|(_, leader)| leader.0 < self.traffic.hostile_count).choose(self.generator)
+        views.filter(|(_, leader)| leader.0 < self.traffic.hostile_count).choose(self.generator)
     }
 
     /// A rejected message mutes its sender, so most forgeries go only to validators that can defer their check.
@@ -117,10 +117,10 @@ impl Forger<'_> {
 
     fn draw_block(
         &mut self,
-        turn: (View, ValidatorIndex),
+        view_and_leader: (View, ValidatorIndex),
         certificate: QuorumCertificate,
     ) -> (Block, Vec<Batch>) {
-        let ((view, proposer), parent) = (turn, certificate.vote);
+        let ((view, proposer), parent) = (view_and_leader, certificate.vote);
         let step =
             if parent.rank.view == view { parent.rank.step + 1 } else { self.generator.random_range(1..4) };
         let (batches, batch_defect) = self.draw_batches(parent.block);
@@ -166,12 +166,12 @@ impl Forger<'_> {
 
     fn draw_proposals(
         &mut self,
-        turn: (View, ValidatorIndex),
+        view_and_leader: (View, ValidatorIndex),
         certificate: QuorumCertificate,
         recipients: Vec<ValidatorIndex>,
     ) -> Vec<(Peer, Message)> {
         let ((block, batches), timeout_certificate) =
-            (self.draw_block(turn, certificate), self.draw_view_sync_info(turn.0));
+            (self.draw_block(view_and_leader, certificate), self.draw_view_sync_info(view_and_leader.0));
         let sets: Vec<_> = batches.into_iter().map(|batch| ShardSet::new(batch.shards)).collect();
         let signature = self.sign_vote(block.proposer, &block).signature;
         let proposal = Proposal {
@@ -252,9 +252,9 @@ impl Forger<'_> {
     }
 
     pub fn draw_transmission(&mut self) -> Option<Transmission> {
-        let (turn, certificate) = (self.draw_turn(), self.draw_certificate());
+        let (view_and_leader, certificate) = (self.draw_view_and_leader(), self.draw_certificate());
         let any_sender = ValidatorIndex(self.generator.random_range(0..self.traffic.hostile_count));
-        let sender = turn.map_or(any_sender, |(_, leader)| leader);
+        let sender = view_and_leader.map_or(any_sender, |(_, leader)| leader);
         let is_real = certificate.verify_quorum(&self.traffic.committee).is_ok();
         let recipients = self.draw_recipients(&certificate.vote, is_real);
         let mut timeout_certificate =
@@ -267,8 +267,9 @@ impl Forger<'_> {
         };
         let messages = match self.generator.random_range(0..20) {
             0..10 => {
-                let turn = turn.filter(|(view, _)| certificate.vote.rank.view <= *view)?;
-                self.draw_proposals(turn, certificate, recipients)
+                let view_and_leader =
+                    view_and_leader.filter(|(view, _)| certificate.vote.rank.view <= *view)?;
+                self.draw_proposals(view_and_leader, certificate, recipients)
             }
             10 => {
                 let SyncResponse { committed, sync_info, .. } =

@@ -10,7 +10,7 @@ use wildgate_types::{Behavior, Message, Peer};
 use crate::measurement::*;
 use crate::support::*;
 
-/// Short epochs give a single hostile validator of 100 a turn within a short run.
+/// Short epochs give a single hostile validator of 100 a view within a short run.
 fn start_hiding(seed: u64, validator_count: usize, hostile_count: u16) -> Cluster {
     let mut config = build_default_config(seed, validator_count);
     config.parameters.epoch_length = 8;

@@ -161,7 +161,7 @@ fn one_in_16_of_500_validators_sends_sync_info_to_a_new_leader_or_to_a_validator
 }
 
 #[test]
-fn a_leader_whose_first_two_attempts_are_lost_keeps_its_turn() {
+fn a_leader_whose_first_two_attempts_are_lost_keeps_its_view() {
     let mut cluster = Cluster::new(build_relay_config(1, 100));
     let mut first_ids = BTreeMap::new();
     // Six groups lose each leader's first proposal. A direct attempt has one member.

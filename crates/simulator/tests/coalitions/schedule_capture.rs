@@ -1,5 +1,5 @@
 //! Rounds that fell due before the run are never committed, and operators sign them for any peer. Leaders that
-//! choose among them, and that stretch their turns, must neither keep the lead nor raise the latency.
+//! choose among them, and that stretch their views, must neither keep the lead nor raise the latency.
 
 use wildgate_simulator::{Cluster, ServiceBounds};
 use wildgate_types::{BeaconMode, Behavior, FormatVersion, Height};
@@ -14,7 +14,7 @@ fn start_grinding(seed: u64, validator_count: usize, hostile_count: u16, downtim
     start_coalition(config, hostile_count, &[Behavior::GrindSchedule])
 }
 
-/// Checks each window after the first hostile turn, so that the percentile hides no late growth of the timers.
+/// Checks each window after the first hostile view, so that the percentile hides no late growth of the timers.
 fn check_latency(validator_count: usize, hostile_count: u16, downtime_s: u64) {
     check_seeds(1, |seed| {
         let mut cluster = start_grinding(seed, validator_count, hostile_count, downtime_s);
@@ -64,22 +64,22 @@ fn checks_of_old_rounds_do_not_stretch_the_deadlines_on_4_cores() {
 }
 
 /// Runs `cluster`, and returns for each epoch whether its first leader is one of the 10 hostile validators.
-fn list_hostile_turns(cluster: &mut Cluster) -> Vec<bool> {
+fn list_hostile_views(cluster: &mut Cluster) -> Vec<bool> {
     cluster.run_for(240 * SECOND);
     assert_live_and_safe(cluster);
     let first_leaders = cluster.get_leaders().iter().filter(|(view, _)| view.attempt == 0);
     first_leaders.map(|(_, leader)| leader.0 < 10).collect()
 }
 
-fn compute_share(turns: &[bool]) -> f64 {
-    let hostile_count = turns.iter().filter(|&&is_hostile| is_hostile).count();
-    println!("{hostile_count} of {} turns are hostile", turns.len());
-    hostile_count as f64 / turns.len() as f64
+fn compute_share(views: &[bool]) -> f64 {
+    let hostile_count = views.iter().filter(|&&is_hostile| is_hostile).count();
+    println!("{hostile_count} of {} views are hostile", views.len());
+    hostile_count as f64 / views.len() as f64
 }
 
 #[test]
-fn old_rounds_give_grinding_leaders_no_more_turns() {
-    let share = compute_share(&list_hostile_turns(&mut start_grinding(1, 31, 10, 3_600)));
+fn old_rounds_give_grinding_leaders_no_more_views() {
+    let share = compute_share(&list_hostile_views(&mut start_grinding(1, 31, 10, 3_600)));
     // Choosing among four values gives 0.6, and among all old rounds 1.
     assert!(share < 0.75, "hostile validators led {share:.2} of the epochs; expected less than 0.75");
 }
@@ -97,12 +97,12 @@ fn grinding_leaders_cannot_show_an_older_round_after_a_newer_one() {
 
 #[test]
 fn grind_schedule_chooses_colluding_successors_with_valid_blocks() {
-    // Each turn then spans a new round, so its leader has at least two choices.
+    // Each view then spans a new round, so its leader has at least two choices.
     let mut config = build_default_config(1, 31);
     config.parameters.beacon_period_s = 1;
     let mut cluster = start_coalition(config, 10, &[Behavior::GrindSchedule]);
-    let turns = list_hostile_turns(&mut cluster);
-    let successors: Vec<_> = turns.windows(2).filter(|pair| pair[0]).map(|pair| pair[1]).collect();
+    let views = list_hostile_views(&mut cluster);
+    let successors: Vec<_> = views.windows(2).filter(|pair| pair[0]).map(|pair| pair[1]).collect();
     // Chance gives 0.32, and two choices 0.54.
     let share = compute_share(&successors);
     assert!(

@@ -61,7 +61,7 @@ fn forged_parent_certificates_enter_the_chain_but_prove_no_commit() {
 }
 
 #[test]
-fn slow_leader_raises_latency_and_keeps_its_turn() {
+fn slow_leader_raises_latency_and_keeps_its_view() {
     let compute_latency =
         |statistics: &Statistics| statistics.total_receipt_latency_us / statistics.saved_batches;
     let ((_, honest), (_, slow)) = (run_behaviors(&[]), run_behaviors(&[Behavior::SlowLeader]));
@@ -146,7 +146,7 @@ fn withhold_data_certifies_with_the_fewest_shards() {
 }
 
 #[test]
-fn withhold_certificate_costs_its_leader_the_turn() {
+fn withhold_certificate_costs_its_leader_the_view() {
     assert!(run_behaviors(&[Behavior::WithholdCertificate]).1.view_changes > 0);
 }
 

@@ -87,11 +87,11 @@ fn leader_cannot_commit_past_its_epoch() {
     wait_for_height(&mut cluster, 3);
     let leader = get_leader(&cluster);
     cluster.mark_byzantine(leader);
-    // A turn ends with the fourth block above the epoch's last height, which commits the third.
+    // A view ends with the fourth block above the epoch's last height, which commits the third.
     wait_for_height(&mut cluster, 7);
     let last_rank = get_replica(&cluster, leader.to_usize()).build_sync_info().highest_certificate.vote.rank;
     let rank = Rank { step: last_rank.step + 1, ..last_rank };
-    // The others learn of the turn's last certificate only from this proposal.
+    // The others learn of the view's last certificate only from this proposal.
     cluster.set_filter(move |sender, _, message| match message {
         Message::Vote(vote) => {
             assert_ne!(vote.data.rank, rank);

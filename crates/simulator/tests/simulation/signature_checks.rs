@@ -87,7 +87,7 @@ fn count_certificate_checks(mut config: ClusterConfig, duration: Duration) -> (C
 
 #[test]
 fn few_voters_verify_a_commit_at_the_same_time() {
-    // In turn, the epoch's end, the limit on deferred heights and the no-commit timeout cause the checks.
+    // In view, the epoch's end, the limit on deferred heights and the no-commit timeout cause the checks.
     for (epoch_length, interval_ms) in [(64, 30), (1_000, 30), (1_000, 120)] {
         let mut config = ClusterConfig::new(1, 100);
         config.parameters.epoch_length = epoch_length;

@@ -1,4 +1,4 @@
-//! What a change of leader costs, and how a turn ends.
+//! What a change of leader costs, and how a view ends.
 
 use wildgate_consensus::{Input, ShareCollector};
 use wildgate_simulator::{CheapSigner, Cluster, ClusterConfig, DiskFault};
@@ -22,9 +22,9 @@ fn view_change_costs_each_validator_about_one_check() {
 }
 
 #[test]
-fn leader_finishes_its_turn_four_blocks_after_its_epoch() {
+fn leader_finishes_its_view_four_blocks_after_its_epoch() {
     let mut cluster = start_cluster(1, 7, 8);
-    // The turn's length holds under a load that gives every block a batch.
+    // The view's length holds under a load that gives every block a batch.
     cluster.set_batch_interval(Some(cluster.get_config().tuning.block_interval / 10));
     wait_for_height(&mut cluster, 29);
     let epochs: Vec<_> =
@@ -33,9 +33,9 @@ fn leader_finishes_its_turn_four_blocks_after_its_epoch() {
     assert_eq!(cluster.build_statistics().view_changes, 0);
 }
 
-/// The blocks of the first turn, while the next epoch's leader and another follower send each validator the result of
+/// The blocks of the first view, while the next epoch's leader and another follower send each validator the result of
 /// `build_message` for their index.
-fn count_first_turn_blocks(build_message: impl Fn(&Cluster, ValidatorIndex) -> Option<Message>) -> usize {
+fn count_first_view_blocks(build_message: impl Fn(&Cluster, ValidatorIndex) -> Option<Message>) -> usize {
     const EPOCH_LENGTH: u32 = 16;
     let (mut cluster, next_view) = (start_cluster(1, 19, EPOCH_LENGTH), View::new(Epoch(1), 0));
     cluster.set_batch_interval(Some(cluster.get_config().tuning.block_interval / 10));
@@ -62,17 +62,17 @@ fn sync_info_timeouts_and_proposals_for_other_views_do_not_end_the_trailing_bloc
     let build_sync_info =
         |cluster: &Cluster| get_replica(cluster, get_leader(cluster).to_usize()).build_sync_info();
     let block_counts = [
-        count_first_turn_blocks(|cluster, _| Some(Message::SyncInfo(build_sync_info(cluster)))),
-        count_first_turn_blocks(|cluster, _| {
+        count_first_view_blocks(|cluster, _| Some(Message::SyncInfo(build_sync_info(cluster)))),
+        count_first_view_blocks(|cluster, _| {
             let (view, sync_info) = (View::new(Epoch(1), 0), build_sync_info(cluster));
             Some(Message::Timeout(Timeout { view, signature: Default::default(), sync_info }))
         }),
-        count_first_turn_blocks(|cluster, sender| {
+        count_first_view_blocks(|cluster, sender| {
             let rank = Rank { view: View::new(Epoch(u64::MAX), 0), step: 1 };
             Some(sign_proposal(cluster, build_block(cluster, sender, rank)))
         }),
     ];
-    assert_eq!(block_counts, [count_first_turn_blocks(|_, _| None); 3]);
+    assert_eq!(block_counts, [count_first_view_blocks(|_, _| None); 3]);
 }
 
 #[test]
@@ -87,7 +87,7 @@ fn leader_that_stalls_after_its_epoch_is_left_without_a_timeout_certificate() {
 }
 
 #[test]
-fn leader_that_hides_the_end_of_its_turn_from_its_successor_costs_one_view() {
+fn leader_that_hides_the_end_of_its_view_from_its_successor_costs_one_view() {
     let mut probe = start_cluster(1, 7, 8);
     wait_for_height(&mut probe, 14);
     let [outgoing, incoming] = [0, 1].map(|epoch| probe.get_leaders()[&View::new(Epoch(epoch), 0)]);
@@ -139,7 +139,7 @@ fn certificate_that_ends_an_epoch_commits_nothing_on_a_forged_parent_certificate
 }
 
 #[test]
-fn bare_quorum_commits_after_restarts_at_each_height_of_a_turn() {
+fn bare_quorum_commits_after_restarts_at_each_height_of_a_view() {
     for epoch_length in [2, 3, 8] {
         for (height, restart_mask) in (2..=14).flat_map(|height| (1..8).map(move |mask| (height, mask))) {
             let mut cluster = start_cluster(height, 4, epoch_length);

@@ -1,4 +1,4 @@
-//! The coalition raises the producer's backoff or allowance, and its next leaders use the later deadlines.
+//! The coalition raises the producer's backoff or congestion margin, and its next leaders use the later deadlines.
 
 use wildgate_simulator::{Partition, ServiceBounds};
 use wildgate_types::*;
@@ -28,7 +28,7 @@ fn finish_partition(coalition: &mut Coalition, attack: impl Fn(&mut Coalition)) 
         attack(coalition);
         coalition.cluster.run_for(SECOND / 10);
     }
-    assert!(get_turn(&coalition.cluster).0.attempt > 15, "the producer ended few turns");
+    assert!(get_view_and_leader(&coalition.cluster).0.attempt > 15, "the producer ended few views");
     coalition.cluster.set_partition(Partition::default());
     coalition.restart_measurement();
     coalition.cluster.run_for(20 * SECOND);
@@ -82,46 +82,47 @@ fn check_failures_before_slow_leaders(behaviors: &[Behavior]) {
         let (mut coalition, mut silent_count) = (Coalition::start_seed(seed), 0);
         coalition.cluster.set_behaviors(&list_hostile(), behaviors);
         while coalition.get_elapsed_time() < 60 * SECOND || silent_count == 0 {
-            let turn @ (view, leader) = get_turn(&coalition.cluster);
+            let view_and_leader @ (view, leader) = get_view_and_leader(&coalition.cluster);
             let is_silent = count_consecutive_members(&coalition) > 1;
             silent_count += u32::from(is_silent);
             coalition.set_policy(move |_, message| {
                 !matches!(message, Message::Proposal(Proposal { block, .. })
                     if is_silent && block.rank.view == view && block.proposer == leader)
             });
-            while get_turn(&coalition.cluster) == turn {
+            while get_view_and_leader(&coalition.cluster) == view_and_leader {
                 coalition.cluster.run_for(MILLISECOND);
             }
         }
         assert!(behaviors.iter().all(|&behavior| count_actions(&coalition.cluster, behavior) > 0));
-        coalition.assert_service(&format!("{silent_count} failed turns before {behaviors:?}"), BOUNDS);
+        coalition.assert_service(&format!("{silent_count} failed views before {behaviors:?}"), BOUNDS);
     });
 }
 
 #[test]
-fn failed_turns_before_raise_deadlines_keep_the_bounds() {
+fn failed_views_before_raise_deadlines_keep_the_bounds() {
     check_failures_before_slow_leaders(&[Behavior::RaiseDeadlines]);
 }
 
 #[test]
-fn failed_turns_before_grind_schedule_keep_the_bounds() {
+fn failed_views_before_grind_schedule_keep_the_bounds() {
     check_failures_before_slow_leaders(&[Behavior::GrindSchedule]);
 }
 
-/// Members are slow leaders with raised deadlines for one turn, which raises the allowance, and silent in the next epoch.
+/// Members are slow leaders with raised deadlines for one view, which raises the congestion margin, and silent in the next epoch.
 #[test]
 fn silent_leaders_after_a_raised_allowance_keep_the_bounds() {
     check_seeds(1, |seed| {
         let (mut coalition, mut silent_count) = (Coalition::start_seed(seed), 0);
         coalition.cluster.set_behaviors(&list_hostile(), &[Behavior::RaiseDeadlines]);
         while coalition.get_elapsed_time() < 60 * SECOND || silent_count == 0 {
-            let (view, leader) = get_turn(&coalition.cluster);
+            let (view, leader) = get_view_and_leader(&coalition.cluster);
             let leaders = coalition.cluster.get_leaders();
-            let previous_turn = leaders.range(..View::new(view.epoch, 0)).next_back();
-            let is_silent = previous_turn.is_some_and(|(_, &previous_leader)| is_hostile(previous_leader));
+            let previous_view_and_leader = leaders.range(..View::new(view.epoch, 0)).next_back();
+            let is_silent =
+                previous_view_and_leader.is_some_and(|(_, &previous_leader)| is_hostile(previous_leader));
             silent_count += u32::from(is_silent && is_hostile(leader));
             coalition.set_policy(move |_, message| !(is_silent && matches!(message, Message::Proposal(_))));
-            while get_turn(&coalition.cluster).0 == view {
+            while get_view_and_leader(&coalition.cluster).0 == view {
                 coalition.cluster.run_for(MILLISECOND);
             }
         }

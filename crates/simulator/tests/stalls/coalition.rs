@@ -30,7 +30,7 @@ pub fn list_honest() -> Vec<ValidatorIndex> {
 }
 
 /// The latest view that any validator has entered, with its leader.
-pub fn get_turn(cluster: &Cluster) -> (View, ValidatorIndex) {
+pub fn get_view_and_leader(cluster: &Cluster) -> (View, ValidatorIndex) {
     cluster.get_leaders().last_key_value().map(|(&view, &leader)| (view, leader)).expect("an epoch has ended")
 }
 
@@ -116,7 +116,7 @@ impl Coalition {
         cluster.set_filter(move |sender, recipient, message| {
             observer.borrow_mut().record_message(sender, recipient, message)
         });
-        Self { start_time: cluster.get_time(), first_view: get_turn(&cluster).0, cluster, traffic }
+        Self { start_time: cluster.get_time(), first_view: get_view_and_leader(&cluster).0, cluster, traffic }
     }
 
     pub fn start_seed(seed: u64) -> Self {
@@ -127,9 +127,9 @@ impl Coalition {
         self.traffic.borrow_mut().policy = Some(Box::new(policy));
     }
 
-    /// Excludes the earlier requests and turns from the results.
+    /// Excludes the earlier requests and views from the results.
     pub fn restart_measurement(&mut self) {
-        (self.start_time, self.first_view) = (self.cluster.get_time(), get_turn(&self.cluster).0);
+        (self.start_time, self.first_view) = (self.cluster.get_time(), get_view_and_leader(&self.cluster).0);
     }
 
     pub fn get_elapsed_time(&self) -> Duration {
@@ -174,13 +174,13 @@ impl Coalition {
 
     /// Its view is too distant to end before a postponed check, so each recipient must verify it.
     pub fn build_forgery(&self) -> Message {
-        let view = View::new(Epoch(get_turn(&self.cluster).0.epoch.0 + 100), 0);
+        let view = View::new(Epoch(get_view_and_leader(&self.cluster).0.epoch.0 + 100), 0);
         self.build_certificate_message(forge_certificate(self.cluster.get_committee(), view))
     }
 
-    /// The honest validators in the order of their next turns.
+    /// The honest validators in the order of their next views.
     pub fn list_honest_successors(&self) -> Vec<ValidatorIndex> {
-        let (view, _) = get_turn(&self.cluster);
+        let (view, _) = get_view_and_leader(&self.cluster);
         let mut replicas = (0..100).map(|endpoint| get_replica(&self.cluster, endpoint));
         let replica =
             replicas.find(|replica| replica.get_view() == view).expect("a validator is in the view");
@@ -202,8 +202,8 @@ impl Coalition {
     /// For each view with an honest leader since the start: whether a timeout certificate ended it.
     pub fn list_honest_failures(&self) -> Vec<bool> {
         let leaders = self.cluster.get_leaders();
-        let honest_turns = leaders.range(self.first_view..).filter(|(_, leader)| !is_hostile(**leader));
-        honest_turns.map(|(view, _)| leaders.contains_key(&view.get_next_attempt())).collect()
+        let honest_views = leaders.range(self.first_view..).filter(|(_, leader)| !is_hostile(**leader));
+        honest_views.map(|(view, _)| leaders.contains_key(&view.get_next_attempt())).collect()
     }
 
     /// Allows the deposition of one honest leader in four.

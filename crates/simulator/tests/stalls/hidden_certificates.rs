@@ -28,14 +28,14 @@ fn run_steps(
     })
 }
 
-/// The `f + 1` honest validators whose turns are last.
+/// The `f + 1` honest validators whose views are last.
 fn list_late_leaders(coalition: &Coalition) -> Vec<ValidatorIndex> {
     coalition.list_honest_successors().split_off(HOSTILE_COUNT)
 }
 
 /// Silent members hide the end of each of their views. Returns whether `view` was split.
 fn hide_view_end(coalition: &mut Coalition, view: View, forger_count: usize) -> bool {
-    let has_ended = |coalition: &Coalition| get_turn(&coalition.cluster).0 > view;
+    let has_ended = |coalition: &Coalition| get_view_and_leader(&coalition.cluster).0 > view;
     run_steps(coalition, TIMEOUT, |coalition| {
         has_ended(coalition) || coalition.build_certificate(view).is_some()
     });
@@ -60,9 +60,9 @@ fn check_hidden_view_ends(seed: u64, forger_count: usize) {
     while coalition.get_elapsed_time() < 30 * SECOND || split_count < 3 {
         assert!(coalition.get_elapsed_time() < MAX_DURATION, "seed {seed}: {split_count} views were split");
         wait_until(&mut coalition.cluster, |cluster| {
-            is_hostile(get_turn(cluster).1) || cluster.get_time().subsec_millis() == 0
+            is_hostile(get_view_and_leader(cluster).1) || cluster.get_time().subsec_millis() == 0
         });
-        match get_turn(&coalition.cluster) {
+        match get_view_and_leader(&coalition.cluster) {
             (view, leader) if is_hostile(leader) => {
                 split_count += u32::from(hide_view_end(&mut coalition, view, forger_count))
             }
@@ -86,16 +86,16 @@ fn invalid_certificates_cannot_hide_a_view_from_its_leader() {
 }
 
 /// Runs until a member has led for 200 ms. With `has_hostile_successor`, another member leads the next attempt.
-fn wait_for_hostile_turn(coalition: &mut Coalition, has_hostile_successor: bool) -> (View, ValidatorIndex) {
+fn wait_for_hostile_view(coalition: &mut Coalition, has_hostile_successor: bool) -> (View, ValidatorIndex) {
     loop {
-        assert!(coalition.get_elapsed_time() < MAX_DURATION, "too few turns were hostile");
+        assert!(coalition.get_elapsed_time() < MAX_DURATION, "too few views were hostile");
         let cluster = &mut coalition.cluster;
-        let previous_turn = get_turn(cluster);
-        wait_until(cluster, |cluster| get_turn(cluster) != previous_turn);
+        let previous_view_and_leader = get_view_and_leader(cluster);
+        wait_until(cluster, |cluster| get_view_and_leader(cluster) != previous_view_and_leader);
         cluster.run_for(200 * MILLISECOND);
         let leaders = list_leaders(cluster);
         if is_hostile(leaders[0]) && (is_hostile(leaders[1]) || !has_hostile_successor) {
-            return (get_turn(cluster).0, leaders[1]);
+            return (get_view_and_leader(cluster).0, leaders[1]);
         }
     }
 }
@@ -107,7 +107,7 @@ fn provoke_timeouts(coalition: &mut Coalition, view: View) -> Option<TimeoutCert
     coalition.cluster.run_until(SECOND, |_| traffic.borrow().probes.len() > probe_count);
     coalition.set_policy(|_, _| true);
     coalition.cluster.run_for(150 * MILLISECOND);
-    coalition.build_certificate(view).filter(|_| get_turn(&coalition.cluster).0 == view)
+    coalition.build_certificate(view).filter(|_| get_view_and_leader(&coalition.cluster).0 == view)
 }
 
 /// A member shows an old certificate for its own view, while the producer sees timely commits, and the next leader is
@@ -115,7 +115,7 @@ fn provoke_timeouts(coalition: &mut Coalition, view: View) -> Option<TimeoutCert
 fn check_stale_certificate(seed: u64, has_proposals: bool, bounds: ServiceBounds) {
     let (mut coalition, mut split_count) = (Coalition::start_seed(seed), 0);
     while split_count == 0 {
-        let (view, next_leader) = wait_for_hostile_turn(&mut coalition, true);
+        let (view, next_leader) = wait_for_hostile_view(&mut coalition, true);
         let Some(certificate) = provoke_timeouts(&mut coalition, view) else { continue };
         coalition.set_policy(|_, _| false);
         let (recipients, next_view) = (list_late_leaders(&coalition), view.get_next_attempt());
@@ -129,13 +129,15 @@ fn check_stale_certificate(seed: u64, has_proposals: bool, bounds: ServiceBounds
             false => coalition.build_certificate_message(certificate),
         };
         let mut is_split = false;
-        while get_turn(&coalition.cluster).0 <= next_view && coalition.get_elapsed_time() < MAX_DURATION {
+        while get_view_and_leader(&coalition.cluster).0 <= next_view
+            && coalition.get_elapsed_time() < MAX_DURATION
+        {
             coalition.inject_message(next_leader, &recipients, &message);
             coalition.cluster.run_for(20 * MILLISECOND);
             is_split |= coalition.is_view_split(view);
         }
         split_count += u32::from(is_split);
-        wait_until(&mut coalition.cluster, |cluster| !is_hostile(get_turn(cluster).1));
+        wait_until(&mut coalition.cluster, |cluster| !is_hostile(get_view_and_leader(cluster).1));
         coalition.set_policy(|_, _| true);
     }
     coalition.cluster.run_for(2 * SECOND);
@@ -161,7 +163,7 @@ fn commits_continue_while_a_coalition_splits_the_views() {
     check_seeds(2, |seed| {
         let (mut coalition, mut split_count) = (Coalition::start_seed(seed), 0);
         while split_count < 2 {
-            let (first_view, _) = wait_for_hostile_turn(&mut coalition, false);
+            let (first_view, _) = wait_for_hostile_view(&mut coalition, false);
             if provoke_timeouts(&mut coalition, first_view).is_some() {
                 split_count += u32::from(split_groups(&mut coalition, first_view));
                 coalition.set_policy(|_, _| true);
@@ -181,7 +183,7 @@ fn split_groups(coalition: &mut Coalition, first_view: View) -> bool {
     let (mut shown_view, mut probe_count) = (None, None);
     let (mut is_split, mut max_timer_gap) = (false, Duration::ZERO);
     let advance_attack = |coalition: &mut Coalition| {
-        let (view, leader) = get_turn(&coalition.cluster);
+        let (view, leader) = get_view_and_leader(&coalition.cluster);
         if probe_count.replace(coalition.traffic.borrow().probes.len()) != probe_count {
             for &validator in &lagging {
                 set_base_timeout(&mut coalition.cluster, validator, 2 * SECOND);
@@ -231,10 +233,10 @@ fn split_views_hides_real_certificates_and_keeps_the_bounds() {
                 coalition.get_elapsed_time() < MAX_DURATION,
                 "seed {seed}: {split_count} views were split"
             );
-            let (view, leader) = get_turn(&coalition.cluster);
-            let has_left = |cluster: &_| get_turn(cluster).0 > view;
+            let (view, leader) = get_view_and_leader(&coalition.cluster);
+            let has_left = |cluster: &_| get_view_and_leader(cluster).0 > view;
             wait_until(&mut coalition.cluster, has_left);
-            let is_timed_out = get_turn(&coalition.cluster).0 == view.get_next_attempt();
+            let is_timed_out = get_view_and_leader(&coalition.cluster).0 == view.get_next_attempt();
             if is_hostile(leader) && is_timed_out {
                 split_count += u32::from(run_steps(&mut coalition, 20 * MILLISECOND, |coalition| {
                     coalition.is_view_split(view)

@@ -1,4 +1,4 @@
-//! A writer ends each view as soon as a quorum has answered its probe. These runs have no CPU model.
+//! A producer ends each view as soon as a quorum has answered its probe. These runs have no CPU model.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -66,7 +66,7 @@ fn check_hostile_producer(sends_certificates: bool) {
 }
 
 #[test]
-fn writer_that_only_probes_does_not_stop_commits() {
+fn producer_that_only_probes_does_not_stop_commits() {
     check_hostile_producer(false);
 }
 

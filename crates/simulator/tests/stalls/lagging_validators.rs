@@ -34,9 +34,9 @@ fn check_lagging_validators(seed: u64, hidden_block_count: u64) {
             coalition.get_elapsed_time() < 600 * SECOND,
             "seed {seed}: no two epochs in a row were hostile"
         );
-        let (view, leader) = get_turn(&coalition.cluster);
-        wait_until(&mut coalition.cluster, |cluster| get_turn(cluster).0 > view);
-        let (next_view, next_leader) = get_turn(&coalition.cluster);
+        let (view, leader) = get_view_and_leader(&coalition.cluster);
+        wait_until(&mut coalition.cluster, |cluster| get_view_and_leader(cluster).0 > view);
+        let (next_view, next_leader) = get_view_and_leader(&coalition.cluster);
         let is_pair = is_hostile(leader) && is_hostile(next_leader) && next_view.epoch > view.epoch;
         hostile_pair_count += u32::from(is_pair && view.epoch.0 % 2 == 0);
     }

@@ -41,13 +41,13 @@ fn commits_resume_if_the_first_copies_of_every_vote_are_lost() {
     }
 }
 
-/// A bound on the backoff of turns with a certificate would stop commits here.
+/// A bound on the backoff of views with a certificate would stop commits here.
 #[test]
 fn commits_resume_if_two_copies_of_every_later_vote_of_a_view_are_lost() {
     check_lost_copies(300 * SECOND, |_, step| if step > 1 { 2 } else { 0 });
 }
 
-/// No vote is late, so the third copy must leave within a turn that does not grow.
+/// No vote is late, so the third copy must leave within a view that does not grow.
 #[test]
 fn commits_resume_if_two_copies_of_every_vote_are_lost() {
     check_lost_copies(300 * SECOND, |_, _| 2);
@@ -58,8 +58,8 @@ fn commits_resume_if_three_copies_of_every_vote_are_lost() {
     check_lost_copies(1_200 * SECOND, |_, _| 3);
 }
 
-/// Calls `run_step` for `outage`, and returns the mean duration of the turns in the next tenth of that time, at least 100 s.
-fn measure_turn_duration(
+/// Calls `run_step` for `outage`, and returns the mean duration of the views in the next tenth of that time, at least 100 s.
+fn measure_view_duration(
     cluster: &mut Cluster,
     outage: Duration,
     run_step: impl Fn(&mut Cluster),
@@ -76,12 +76,12 @@ fn measure_turn_duration(
 }
 
 #[test]
-fn hostile_behaviors_do_not_lengthen_turns_while_votes_are_lost() {
+fn hostile_behaviors_do_not_lengthen_views_while_votes_are_lost() {
     for &behavior in Behavior::VARIANTS {
         let mut cluster = start_vote_loss(7);
         cluster.set_behaviors(&list_validators(0..2), &[behavior]);
-        let duration = measure_turn_duration(&mut cluster, 500 * SECOND, |cluster| cluster.run_for(SECOND));
-        assert!(duration < SECOND, "{behavior}: turns of {duration:?}");
+        let duration = measure_view_duration(&mut cluster, 500 * SECOND, |cluster| cluster.run_for(SECOND));
+        assert!(duration < SECOND, "{behavior}: views of {duration:?}");
     }
 }
 
@@ -120,15 +120,15 @@ fn check_late_refusals(
     }
     let refusal = build_refusal(&cluster, is_deferred);
     for duration in [500 * SECOND, 5_000 * SECOND, 4_500 * SECOND] {
-        let turn_duration = measure_turn_duration(&mut cluster, duration, |cluster| {
+        let view_duration = measure_view_duration(&mut cluster, duration, |cluster| {
             let recipient = select_recipient(cluster);
             cluster.send_message(usize::from(recipient.0 == 0), &[recipient.into()], refusal.clone());
             cluster.run_for(SECOND / 2);
         });
         let root = cluster.get_time().as_secs().isqrt() as u32 * SECOND;
         assert!(
-            (root / 7..root / 5).contains(&turn_duration),
-            "{turn_duration:?} at {:?}",
+            (root / 7..root / 5).contains(&view_duration),
+            "{view_duration:?} at {:?}",
             cluster.get_time()
         );
     }
@@ -160,6 +160,6 @@ fn commits_end_the_effect_of_forged_refusals() {
     cluster.set_batch_interval(Some(SECOND / 5));
     cluster.run_for(60 * SECOND);
     cluster.set_filter(|_, _, message| !matches!(message, Message::Vote(_)));
-    let duration = measure_turn_duration(&mut cluster, 500 * SECOND, |cluster| cluster.run_for(SECOND));
-    assert!(duration < SECOND, "turns of {duration:?}");
+    let duration = measure_view_duration(&mut cluster, 500 * SECOND, |cluster| cluster.run_for(SECOND));
+    assert!(duration < SECOND, "views of {duration:?}");
 }

@@ -28,14 +28,16 @@ fn send_ignored_messages(coalition: &mut Coalition, recipients: &[Peer], count: 
 }
 
 /// Calls `attack` once for each view with an honest leader, as soon as any validator has entered it.
-fn attack_honest_turns(
+fn attack_honest_views(
     coalition: &mut Coalition,
     mut attack: impl FnMut(&mut Coalition, View, ValidatorIndex),
 ) {
     while coalition.get_elapsed_time() < DURATION {
-        let previous_turn = get_turn(&coalition.cluster);
-        wait_until(&mut coalition.cluster, |cluster| get_turn(cluster) != previous_turn);
-        let (view, leader) = get_turn(&coalition.cluster);
+        let previous_view_and_leader = get_view_and_leader(&coalition.cluster);
+        wait_until(&mut coalition.cluster, |cluster| {
+            get_view_and_leader(cluster) != previous_view_and_leader
+        });
+        let (view, leader) = get_view_and_leader(&coalition.cluster);
         if !is_hostile(leader) {
             attack(coalition, view, leader);
         }
@@ -46,7 +48,7 @@ fn attack_honest_turns(
 fn burst_at_each_new_leader_does_not_depose_it() {
     check_seeds(1, |seed| {
         let mut coalition = Coalition::start_seed(seed);
-        attack_honest_turns(&mut coalition, |coalition, _, leader| {
+        attack_honest_views(&mut coalition, |coalition, _, leader| {
             send_ignored_messages(coalition, &[leader.into()], BURST_COUNT)
         });
         assert!(coalition.traffic.borrow().hostile_message_count > 4 * BURST_COUNT * HOSTILE_COUNT);
@@ -61,9 +63,9 @@ fn invalid_first_votes_do_not_depose_a_leader() {
     check_seeds(1, |seed| {
         let mut coalition = Coalition::start_seed(seed);
         let traffic = coalition.traffic.clone();
-        attack_honest_turns(&mut coalition, |coalition, view, leader| {
+        attack_honest_views(&mut coalition, |coalition, view, leader| {
             coalition.cluster.run_until(SECOND, |cluster| {
-                traffic.borrow().latest_rank.view >= view || get_turn(cluster).0 > view
+                traffic.borrow().latest_rank.view >= view || get_view_and_leader(cluster).0 > view
             });
             let proposal = traffic
                 .borrow()
@@ -167,7 +169,7 @@ fn flood_of_the_leader_with_its_block_credit_keeps_the_bounds() {
         "a flood of the leader",
         BOUNDS,
         |coalition| {
-            let (_, leader) = get_turn(&coalition.cluster);
+            let (_, leader) = get_view_and_leader(&coalition.cluster);
             send_ignored_messages(coalition, &[leader.into()], usize::from(!is_hostile(leader)));
         },
     );
@@ -206,7 +208,8 @@ fn check_bursts_before_leaders_stop(seed: u64, attack: &str, send_bursts: impl F
     );
     while coalition.get_elapsed_time() < 3 * DURATION || burst_view.is_none() {
         coalition.cluster.run_for(MILLISECOND);
-        let ((view, leader), rank) = (get_turn(&coalition.cluster), coalition.traffic.borrow().latest_rank);
+        let ((view, leader), rank) =
+            (get_view_and_leader(&coalition.cluster), coalition.traffic.borrow().latest_rank);
         if is_hostile(leader)
             && rank == (Rank { view, step: LAST_STEP })
             && burst_view.replace(view) != Some(view)
@@ -266,13 +269,13 @@ fn bursts_with_silent_predecessors_keep_the_bounds() {
         let (mut coalition, mut burst_view) = (Coalition::start_seed(seed), None);
         coalition.cluster.set_behaviors(&list_hostile(), &[Behavior::RaiseDeadlines]);
         while coalition.get_elapsed_time() < 3 * DURATION {
-            let (view, _) = get_turn(&coalition.cluster);
+            let (view, _) = get_view_and_leader(&coalition.cluster);
             let silent_view = is_hostile(list_leaders(&coalition.cluster)[1]).then_some(view);
             coalition.set_policy(move |_, message| {
                 !matches!(message, Message::Proposal(Proposal { block, .. })
                     if block.rank.step > LAST_STEP || Some(block.rank.view) == silent_view)
             });
-            while get_turn(&coalition.cluster).0 == view {
+            while get_view_and_leader(&coalition.cluster).0 == view {
                 coalition.cluster.run_for(MILLISECOND);
                 let is_last_step = coalition.traffic.borrow().latest_rank == Rank { view, step: LAST_STEP };
                 if is_last_step && burst_view.replace(view) != Some(view) {

@@ -107,7 +107,7 @@ fn delay_that_a_crashed_validator_reported_does_not_lengthen_the_turns_of_a_late
         cluster.set_filter(|_, _, message| !matches!(message, Message::Vote(_)));
         let view_count = cluster.get_leaders().len();
         cluster.run_for(100 * SECOND);
-        let turn_count = cluster.get_leaders().len() - view_count;
-        assert!(turn_count >= 50, "seed {seed}: {turn_count} turns in 100 s");
+        let view_count = cluster.get_leaders().len() - view_count;
+        assert!(view_count >= 50, "seed {seed}: {view_count} views in 100 s");
     });
 }

@@ -27,12 +27,12 @@ fn check_behaviors(name: &str, producer_count: usize, run_step: impl Fn(&mut Clu
         .for_each(|behavior| {
             check_seeds(1, |seed| {
                 let mut coalition = start_coalition(seed, producer_count, behavior);
-                let count_turns = |cluster: &Cluster| {
+                let count_views = |cluster: &Cluster| {
                     cluster.get_leaders().values().filter(|&&leader| is_hostile(leader)).count()
                 };
                 // Each member can forge a certificate once a minute.
                 let duration = if behavior == Behavior::RaiseDeadlines { 60 * SECOND } else { DURATION };
-                while coalition.get_elapsed_time() < duration || count_turns(&coalition.cluster) < 2 {
+                while coalition.get_elapsed_time() < duration || count_views(&coalition.cluster) < 2 {
                     run_step(&mut coalition.cluster);
                 }
                 assert!(count_actions(&coalition.cluster, behavior) > 0, "seed {seed}: {behavior}");
@@ -86,7 +86,7 @@ fn restarting_producer_keeps_the_bounds() {
     });
 }
 
-/// Every 2 ms a member reports, as leading and with `delay`. That cuts each outgoing turn short, and in a member's turn
+/// Every 2 ms a member reports, as leading and with `delay`. That cuts each outgoing view short, and in a member's view
 /// it is the hint for sealing.
 #[test]
 fn false_hints_keep_the_bounds() {

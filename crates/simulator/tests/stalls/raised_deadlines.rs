@@ -28,7 +28,7 @@ fn follow_proposals(
     while coalition.get_elapsed_time() < DURATION || message_count == 0 {
         let previous_rank = traffic.borrow().latest_rank;
         wait_until(&mut coalition.cluster, |_| traffic.borrow().latest_rank > previous_rank);
-        let (rank, (view, leader)) = (traffic.borrow().latest_rank, get_turn(&coalition.cluster));
+        let (rank, (view, leader)) = (traffic.borrow().latest_rank, get_view_and_leader(&coalition.cluster));
         if rank.view == view && is_hostile(leader) {
             message_count += attack(coalition, rank.step);
         }
@@ -40,7 +40,7 @@ fn follow_proposals(
 fn repeat_proposal(coalition: &mut Coalition, copy_count: usize) -> usize {
     coalition.cluster.run_for(10 * MILLISECOND);
     let (mut proposals, (_, leader)) =
-        (coalition.traffic.borrow().proposals.clone(), get_turn(&coalition.cluster));
+        (coalition.traffic.borrow().proposals.clone(), get_view_and_leader(&coalition.cluster));
     proposals.retain(|&recipient, proposal| {
         !is_hostile(recipient) && is_hostile(leader) && proposal.block.proposer == leader
     });
@@ -83,8 +83,10 @@ fn slow_leaders_cannot_raise_their_deadlines_with_ignored_messages() {
     check_seeds(1, |seed| {
         let (mut coalition, honest) = (start_slow_leaders(seed), list_honest());
         let message_count = follow_proposals(&mut coalition, |coalition, step| {
-            let ((view, leader), count) =
-                (get_turn(&coalition.cluster), (10.0 * 1.12_f64.powi(step as i32)).min(300.0) as usize);
+            let ((view, leader), count) = (
+                get_view_and_leader(&coalition.cluster),
+                (10.0 * 1.12_f64.powi(step as i32)).min(300.0) as usize,
+            );
             (0..count).for_each(|_| coalition.send_message(leader, &honest, Message::Recovering { view }));
             count * honest.len()
         });
@@ -93,7 +95,7 @@ fn slow_leaders_cannot_raise_their_deadlines_with_ignored_messages() {
     });
 }
 
-/// No hostile message is involved: for 600 ms of a slow leader's turn, each honest validator's messages take 200 ms.
+/// No hostile message is involved: for 600 ms of a slow leader's view, each honest validator's messages take 200 ms.
 fn check_three_slow_votes(start_coalition: fn(u64) -> Coalition) {
     check_seeds(2, |seed| {
         let (mut coalition, mut is_delayed) = (start_coalition(seed), false);
@@ -193,10 +195,10 @@ fn check_forgeries_behind_probes(seed: u64, forger_count: usize) {
             return 0;
         }
         coalition.set_policy(|_, _| false);
-        while is_hostile(get_turn(&coalition.cluster).1) {
+        while is_hostile(get_view_and_leader(&coalition.cluster).1) {
             let probe_count = traffic.borrow().probes.len();
             wait_until(&mut coalition.cluster, |cluster| {
-                traffic.borrow().probes.len() > probe_count || !is_hostile(get_turn(cluster).1)
+                traffic.borrow().probes.len() > probe_count || !is_hostile(get_view_and_leader(cluster).1)
             });
             for forger in forgers.by_ref().take(forger_count) {
                 coalition.inject_message(forger, &list_honest(), &coalition.build_forgery());

@@ -126,7 +126,7 @@ fn restarting_producer_does_not_stop_commits_if_proposals_reach_one_needed_voter
 
 /// Validator 0 states the longest possible delay in its reply to each probe, and no leader receives a vote.
 #[test]
-fn false_delay_gives_a_new_producer_no_turn_longer_than_the_outage() {
+fn false_delay_gives_a_new_producer_no_view_longer_than_the_outage() {
     for outage in [2 * SECOND, 100 * SECOND] {
         let (mut cluster, replies) = (start_partition(1, 7, 0), Rc::new(RefCell::new(Vec::new())));
         cluster.set_filter(|_, _, message| !matches!(message, Message::Vote(_)));
@@ -145,11 +145,11 @@ fn false_delay_gives_a_new_producer_no_turn_longer_than_the_outage() {
             _ => !matches!(message, Message::Vote(_)),
         });
         let mut reply_count = 0;
-        // From its fourth failed turn on, a producer raises the vote backoff by itself.
+        // From its fourth failed view on, a producer raises the vote backoff by itself.
         for _ in 0..3 {
             let (end_time, view_count) = (cluster.get_time() + outage, cluster.get_leaders().len());
             while cluster.get_leaders().len() == view_count {
-                assert!(cluster.get_time() < end_time, "a turn took longer than the outage of {outage:?}");
+                assert!(cluster.get_time() < end_time, "a view took longer than the outage of {outage:?}");
                 cluster.run_for(MILLISECOND);
                 for reply in replies.take() {
                     cluster.send_message(0, &[ProducerId(0).into()], reply);

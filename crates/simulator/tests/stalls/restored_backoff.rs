@@ -72,7 +72,7 @@ fn restarted_producer_keeps_no_vote_backoff_from_a_partition_without_a_quorum() 
     check_takeover(true, 4 * SECOND);
 }
 
-/// At most `f` validators report a missing proposal. A silent one may be late, so each of the first four turns can take `DELAY` or more.
+/// At most `f` validators report a missing proposal. A silent one may be late, so each of the first four views can take `DELAY` or more.
 #[test]
 fn producer_keeps_no_vote_backoff_if_a_crash_and_a_partition_together_leave_no_quorum() {
     check_seeds(12, |seed| {
@@ -84,7 +84,7 @@ fn producer_keeps_no_vote_backoff_if_a_crash_and_a_partition_together_leave_no_q
     });
 }
 
-/// A known issue: in its first four turns, a producer cannot tell an ended partition from a delayed needed voter.
+/// A known issue: in its first four views, a producer cannot tell an ended partition from a delayed needed voter.
 #[test]
 #[should_panic(expected = "no receipt within a third of the delay")]
 fn producer_that_takes_over_at_the_end_of_a_partition_restores_no_vote_backoff() {

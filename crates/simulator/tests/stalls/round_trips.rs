@@ -47,14 +47,14 @@ fn is_alternating(recipients: &[ValidatorIndex]) -> bool {
     matches!(recipients, [.., first, second, third, fourth] if (first, second) == (third, fourth))
 }
 
-/// Runs for `DURATION`, and until members have had `MIN_ATTACK_COUNT` turns.
+/// Runs for `DURATION`, and until members have had `MIN_ATTACK_COUNT` views.
 fn check_behavior(behavior: Behavior) {
     check_round_trips(&behavior.to_string(), behavior, BOUNDS, |coalition| {
-        let first_view = get_turn(&coalition.cluster).0;
-        let count_turns = |cluster: &Cluster| {
+        let first_view = get_view_and_leader(&coalition.cluster).0;
+        let count_views = |cluster: &Cluster| {
             cluster.get_leaders().range(first_view..).filter(|(_, leader)| is_hostile(**leader)).count()
         };
-        while coalition.get_elapsed_time() < DURATION || count_turns(&coalition.cluster) < MIN_ATTACK_COUNT {
+        while coalition.get_elapsed_time() < DURATION || count_views(&coalition.cluster) < MIN_ATTACK_COUNT {
             coalition.cluster.run_for(SECOND);
         }
         coalition.cluster.run_for(5 * SECOND);
@@ -94,7 +94,7 @@ fn check_standby_restarts(disk_fault: DiskFault) {
             while coalition.get_elapsed_time() < DURATION || restart_count < MIN_ATTACK_COUNT {
                 traffic.borrow_mut().batch_recipients.clear();
                 wait_until(&mut coalition.cluster, |_| is_alternating(&traffic.borrow().batch_recipients));
-                let turn @ (_, leader) = get_turn(&coalition.cluster);
+                let view_and_leader @ (_, leader) = get_view_and_leader(&coalition.cluster);
                 let recipients =
                     traffic.borrow().batch_recipients.last_chunk::<2>().copied().expect("two alternate");
                 let standby = recipients.into_iter().find(|&recipient| !is_hostile(recipient));
@@ -106,7 +106,9 @@ fn check_standby_restarts(disk_fault: DiskFault) {
                     coalition.cluster.crash_validator(standby.to_usize(), disk_fault);
                     coalition.cluster.restart_validator(standby.to_usize());
                     restart_count += 1;
-                    wait_until(&mut coalition.cluster, |cluster| get_turn(cluster) != turn);
+                    wait_until(&mut coalition.cluster, |cluster| {
+                        get_view_and_leader(cluster) != view_and_leader
+                    });
                 }
             }
             coalition.cluster.run_for(5 * SECOND);
@@ -132,5 +134,5 @@ fn raise_deadlines_keeps_the_p99_bound_at_the_longest_round_trip() {
     let mut coalition = Coalition::new(start_load(Cluster::new(config)));
     coalition.cluster.set_behaviors(&list_hostile(), &[Behavior::RaiseDeadlines]);
     coalition.cluster.run_for(DURATION);
-    coalition.assert_service("raise_deadlines without an allowance for round trips", BOUNDS);
+    coalition.assert_service("raise_deadlines without a congestion margin for round trips", BOUNDS);
 }

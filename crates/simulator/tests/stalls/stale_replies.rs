@@ -54,9 +54,9 @@ fn check_postponed_failure(last_fraction: f64) {
     check_seeds(1, |seed| {
         let mut coalition = Coalition::start_seed(seed);
         coalition.cluster.set_batch_interval(Some(SECOND / 10));
-        wait_until(&mut coalition.cluster, |cluster| !is_hostile(get_turn(cluster).1));
+        wait_until(&mut coalition.cluster, |cluster| !is_hostile(get_view_and_leader(cluster).1));
         coalition.set_policy(|_, message| matches!(message, Message::Vote(_)));
-        wait_until(&mut coalition.cluster, |cluster| is_hostile(get_turn(cluster).1));
+        wait_until(&mut coalition.cluster, |cluster| is_hostile(get_view_and_leader(cluster).1));
         coalition.cluster.crash_validator(ABSENT_INDEX, DiskFault::Keep);
         send_stale_replies(&mut coalition, last_fraction);
         coalition.cluster.run_for(SECOND / 10);
@@ -98,7 +98,7 @@ fn open_probes_do_not_extend_later_deadlines() {
     });
 }
 
-/// Enough turns fail to start the backoff. One more fails at a base timeout of 9 s, and a silent member leads next.
+/// Enough views fail to start the backoff. One more fails at a base timeout of 9 s, and a silent member leads next.
 #[test]
 fn stale_reply_does_not_become_the_backoff() {
     check_seeds(1, |seed| {

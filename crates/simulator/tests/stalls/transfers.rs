@@ -7,7 +7,7 @@ use std::time::Duration;
 use wildgate_simulator::{Cluster, ClusterConfig};
 use wildgate_types::*;
 
-use crate::coalition::get_turn;
+use crate::coalition::get_view_and_leader;
 use crate::measurement::build_default_config;
 use crate::support::*;
 
@@ -31,16 +31,16 @@ fn send_notice(cluster: &mut Cluster, timeout_ms: u32, excluded: Option<Validato
 fn announced_transfer_lengthens_an_epoch_for_a_while_and_deposes_no_leader() {
     let mut cluster = start_two_producers();
     let measure_epoch = |cluster: &mut Cluster, is_announced: bool| {
-        let (start_time, epoch) = (cluster.get_time(), get_turn(cluster).0.epoch);
+        let (start_time, epoch) = (cluster.get_time(), get_view_and_leader(cluster).0.epoch);
         for second in (0..12).filter(|_| is_announced) {
             // The leader's repeated notices are queued behind the upload.
-            let excluded = (second > 0).then_some(get_turn(cluster).1);
+            let excluded = (second > 0).then_some(get_view_and_leader(cluster).1);
             send_notice(cluster, 16_000, excluded);
             cluster.run_for(Duration::from_secs(1));
-            assert_eq!(get_turn(cluster).0.epoch, epoch);
+            assert_eq!(get_view_and_leader(cluster).0.epoch, epoch);
         }
         send_notice(cluster, 0, None);
-        wait_until(cluster, |cluster| get_turn(cluster).0.epoch > epoch);
+        wait_until(cluster, |cluster| get_view_and_leader(cluster).0.epoch > epoch);
         cluster.get_time() - start_time
     };
     measure_epoch(&mut cluster, false);

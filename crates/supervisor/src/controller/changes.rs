@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use tokio::time::Instant;
 use wildgate_api::Problem;
 use wildgate_control::ProcessState;
-use wildgate_control::plan::{FaultPlan, Moment};
+use wildgate_control::plan::{FaultPlan, Timestamp};
 use wildgate_control::replication::Version;
 use wildgate_node::get_unix_time_ms;
 
@@ -71,8 +71,9 @@ impl State {
 
 impl Supervisor {
     /// The plan that the next change starts from: the committed one, adapted to the losses that are known by now.
-    pub(crate) fn prepare_change(&self, state: &mut State) -> (FaultPlan, Moment) {
-        let now = Moment { clock_ms: state.clock.get_time_ms(), unix_ms: get_unix_time_ms(), leader: None };
+    pub(crate) fn prepare_change(&self, state: &mut State) -> (FaultPlan, Timestamp) {
+        let now =
+            Timestamp { clock_ms: state.clock.get_time_ms(), unix_ms: get_unix_time_ms(), leader: None };
         state.plan.remove_expired(now.clock_ms);
         let (settings, mut plan) = (self.get_settings(), state.plan.clone());
         if let Some(campaign) = &state.links.campaign {
@@ -113,7 +114,7 @@ impl Supervisor {
     /// Returns once a majority has stored the changed plan. After a status of 504, that may still happen.
     pub(crate) async fn commit_change<T>(
         &self,
-        change: impl FnOnce(&mut FaultPlan, Moment) -> Result<T, Problem>,
+        change: impl FnOnce(&mut FaultPlan, Timestamp) -> Result<T, Problem>,
     ) -> Result<(T, CommittedChange), Problem> {
         self.wait_for_state(COMMIT_TIMEOUT, |state| state.can_change_plan() || !state.is_leading()).await;
         let (output, version, proposal_time) = {

@@ -55,17 +55,17 @@ impl Driver {
         }
     }
 
-    /// Prepares a turn that is near, and returns the validators to stay connected to. `None` means those of a star.
+    /// Prepares a view that is near, and returns the validators to stay connected to. `None` means those of a star.
     pub(super) fn plan_relay_connections(&mut self) -> Option<BTreeSet<ValidatorIndex>> {
         let (layer, index) = (self.relay_layer.as_mut()?, self.participant.get_index());
         // Of two validators in a home group, the lower one holds the connection.
         let mut peers: BTreeSet<_> = layer.list_home_group(index).filter(|&peer| peer > index).collect();
-        let distance = self.forecast.get_turn_distance();
+        let distance = self.forecast.get_own_view_distance();
         if distance <= PROMOTED_SUCCESSOR_COUNT {
             let certificate = self.participant.build_sync_info().highest_certificate;
-            peers.extend(layer.prepare_turn(&certificate.aggregate.signers));
+            peers.extend(layer.prepare_own_view(&certificate.aggregate.signers));
         } else {
-            layer.cancel_turn();
+            layer.cancel_own_view();
         }
         let is_star_next =
             distance <= 1 && self.participant.get_view().attempt + distance as u32 >= FIRST_DIRECT_ATTEMPT;

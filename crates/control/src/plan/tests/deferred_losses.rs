@@ -18,7 +18,7 @@ fn wipe_keeps_its_disk_until_a_missing_machine_returns_with_its_own() {
         plan.resolve_deferred_losses(
             &scenario,
             &BTreeSet::new(),
-            Moment { clock_ms: 9_000, ..Moment::default() },
+            Timestamp { clock_ms: 9_000, ..Timestamp::default() },
         );
         let expected = if is_replaced { (0, None, Some(1_000)) } else { (1, Some(10_000), None) };
         assert_eq!(
@@ -51,7 +51,7 @@ fn deferred_wipe_is_postponed_if_its_target_has_recovered_during_a_reboot() {
     advance_clock(&mut plan, &scenario, 1_000);
     assert!(plan.defer_new_losses(&previous, &scenario, &BTreeSet::from([1])));
     plan.lasting.set_state_lost(1, false);
-    plan.resolve_deferred_losses(&scenario, &BTreeSet::new(), Moment::default());
+    plan.resolve_deferred_losses(&scenario, &BTreeSet::new(), Timestamp::default());
     assert_eq!((plan.active.len(), plan.get_next_start_ms()), (0, Some(1_000)));
 }
 
@@ -65,6 +65,6 @@ fn wipe_of_a_missing_validator_stays_deferred_and_an_earlier_wipe_is_not_deferre
     advance_clock(&mut plan, &scenario, 1_000);
     assert!(!plan.clone().defer_new_losses(&plan, &scenario, &missing));
     assert!(plan.defer_new_losses(&previous, &scenario, &missing));
-    plan.resolve_deferred_losses(&scenario, &missing, Moment::default());
+    plan.resolve_deferred_losses(&scenario, &missing, Timestamp::default());
     assert_eq!((plan.active.len(), plan.list_due_losses(1).count()), (1, 0));
 }

@@ -52,7 +52,7 @@ impl Model {
         let missing_machines = (0..self.machines.len()).filter(|index| !self.machines[*index].has_answered);
         let missing = missing_machines.flat_map(|machine| self.list_validators(machine)).collect();
         if self.committed.can_resolve_deferred_losses(&self.scenario, &missing) {
-            self.committed.resolve_deferred_losses(&self.scenario, &missing, Moment::default());
+            self.committed.resolve_deferred_losses(&self.scenario, &missing, Timestamp::default());
         }
         let previous = self.committed.clone();
         let output = change(&mut self.committed, &self.scenario);

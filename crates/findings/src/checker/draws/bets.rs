@@ -34,7 +34,7 @@ pub struct BetTiming {
     other_attempts: Vec<FirstAttempt>,
 }
 
-fn judge_attempt(FirstAttempt { arrival, seen_height }: FirstAttempt, draw: &SavedDraw) -> Timing {
+fn check_attempt(FirstAttempt { arrival, seen_height }: FirstAttempt, draw: &SavedDraw) -> Timing {
     let has_seen_draw = !draw.is_scheduled && seen_height >= draw.record.write.height;
     let is_pending = draw.readiness.is_none_or(|readiness| arrival.latest_us < readiness.time.earliest_us);
     // A bet on the next hand may follow the outcome at once.
@@ -66,9 +66,9 @@ impl BetTiming {
             .fold(self.first.arrival.earliest_us, u64::min)
     }
 
-    fn judge_timing(&self, draw: &SavedDraw) -> Timing {
-        let timing = judge_attempt(self.first, draw);
-        match self.other_attempts.iter().all(|attempt| judge_attempt(*attempt, draw) == timing) {
+    fn check_timing(&self, draw: &SavedDraw) -> Timing {
+        let timing = check_attempt(self.first, draw);
+        match self.other_attempts.iter().all(|attempt| check_attempt(*attempt, draw) == timing) {
             _ if self.position <= draw.record.position || self.write_id == draw.record.write.id => {
                 Timing::Timely
             }
@@ -81,7 +81,7 @@ impl BetTiming {
     pub fn select_draw<'a>(&self, draws: impl Iterator<Item = &'a SavedDraw>) -> Option<u64> {
         let mut uncertain_position = None;
         for draw in draws {
-            match self.judge_timing(draw) {
+            match self.check_timing(draw) {
                 Timing::Late => return Some(draw.record.position),
                 Timing::Uncertain => _ = uncertain_position.get_or_insert(draw.record.position),
                 Timing::Timely => {}
@@ -113,15 +113,15 @@ impl Bet {
     }
 
     /// `None` if it is timely.
-    fn judge_bet(&self, draw: &SavedDraw, has_other_draw: bool, context: &Context) -> Option<OpenFact> {
-        let timing = self.timing.judge_timing(draw);
+    fn check_bet(&self, draw: &SavedDraw, has_other_draw: bool, context: &Context) -> Option<OpenFact> {
+        let timing = self.timing.check_timing(draw);
         let start_us = self.timing.first.arrival.earliest_us.saturating_sub(GAP_BACKOFF_US);
         let end_us = draw.get_closing_time().latest_us.saturating_add(ARRIVAL_TOLERANCE_US);
         let may_hide_attempt =
             context.list_gaps(start_us..end_us).any(|gap| gap.cause != GapCause::Pause || gap.is_open());
         Some(match timing {
             Timing::Timely => return None,
-            Timing::Uncertain if judge_attempt(self.timing.first, draw) == timing => {
+            Timing::Uncertain if check_attempt(self.timing.first, draw) == timing => {
                 Some("whether the bet arrived while the draw was pending")
             }
             Timing::Uncertain => Some("whether the bet is the retry of an equal one that was not saved"),
@@ -142,7 +142,7 @@ pub fn report_late_bets(draw: &SavedDraw, has_other_draw: bool, report: &mut Rep
         draw.get_details()
             .bets
             .iter()
-            .filter_map(|bet| Some((bet.judge_bet(draw, has_other_draw, report.context)?, bet))),
+            .filter_map(|bet| Some((bet.check_bet(draw, has_other_draw, report.context)?, bet))),
     );
     if bets.is_empty() && draw.get_details().has_omitted_bets {
         let open_fact = Some(

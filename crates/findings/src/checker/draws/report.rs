@@ -34,7 +34,7 @@ impl DrawTable {
             let redraw = details.successor.as_ref().and_then(|successor| {
                 let second = self.draws.get_draw(successor.record.position);
                 Some((
-                    draw.judge_redraw(successor, second.is_some_and(|draw| draw.has_outcome), report)?,
+                    draw.check_redraw(successor, second.is_some_and(|draw| draw.has_outcome), report)?,
                     successor,
                 ))
             });

@@ -221,7 +221,7 @@ impl SavedDraw {
     }
 
     /// `None` if the app's next requests decide it.
-    pub fn judge_redraw(
+    pub fn check_redraw(
         &self,
         successor: &Successor,
         has_second_outcome: bool,

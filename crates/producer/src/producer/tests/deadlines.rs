@@ -7,10 +7,10 @@ use wildgate_types::{Probe, ProbeStatus, VoteData};
 use super::*;
 
 const PROMPT_REPLY: Duration = Duration::from_millis(1);
-/// For the first certificate of a turn that follows a failed one.
+/// For the first certificate of a view that follows a failed one.
 const FIRST_DEADLINE: Duration = Duration::from_millis(96);
 const ROUND_TIMEOUT: Duration = Duration::from_millis(40);
-/// For a batch after a turn's first commit: two intervals, a round timeout and the initial slack.
+/// For a batch after a view's first commit: two intervals, a round timeout and the initial slack.
 const COMMIT_DEADLINE: Duration = Duration::from_millis(256);
 const MAX_WAIT: Duration = Duration::from_secs(30);
 
@@ -132,7 +132,7 @@ fn late_commit_of_a_deposed_leader_gives_its_successor_one_base_timeout_and_no_s
 }
 
 #[test]
-fn first_certificate_of_a_turn_gives_it_a_further_base_timeout_only_if_it_is_valid() {
+fn first_certificate_of_a_view_gives_it_a_further_base_timeout_only_if_it_is_valid() {
     let durations = [true, false].map(|is_valid| {
         let mut fixture = Fixture::start_active();
         fixture.measure_deadline(PROMPT_REPLY);
@@ -143,7 +143,7 @@ fn first_certificate_of_a_turn_gives_it_a_further_base_timeout_only_if_it_is_val
     assert!(durations[0] == INTERVAL && durations[1] < INTERVAL / 4, "{durations:?}");
 }
 
-/// The turn's unpaced blocks may have been empty.
+/// The view's unpaced blocks may have been empty.
 #[test]
 fn first_batch_after_a_certificate_has_two_base_timeouts() {
     let (mut deadline, start_time) = (create_deadline(), 10 * INTERVAL);
@@ -274,7 +274,7 @@ fn slow_probe_during_the_launch_restarts_the_first_deadline_and_does_not_scale_i
 
 /// The simulator's tests require further growth for late messages.
 #[test]
-fn deadline_grows_to_a_bound_after_failed_turns_without_a_late_message() {
+fn deadline_grows_to_a_bound_after_failed_views_without_a_late_message() {
     let mut fixture = Fixture::start_active();
     fixture.measure_deadline(PROMPT_REPLY);
     let durations = [(); 30].map(|()| fixture.wait_for_next_view(4, PROMPT_REPLY));
@@ -289,10 +289,10 @@ fn deadline_grows_to_a_bound_after_failed_turns_without_a_late_message() {
     );
 }
 
-/// `run_turn` returns the time until a turn fails. Beyond the bound above, each must take `step_range_ms` longer than the last.
-fn check_deadline_step(step_range_ms: Range<f64>, mut run_turn: impl FnMut(&mut Fixture) -> Duration) {
+/// `run_view` returns the time until a view fails. Beyond the bound above, each must take `step_range_ms` longer than the last.
+fn check_deadline_step(step_range_ms: Range<f64>, mut run_view: impl FnMut(&mut Fixture) -> Duration) {
     let mut fixture = Fixture::start_active();
-    let durations = [(); 30].map(|()| run_turn(&mut fixture));
+    let durations = [(); 30].map(|()| run_view(&mut fixture));
     for pair in durations[20..].windows(2) {
         assert!(
             step_range_ms.contains(&(pair[1].saturating_sub(pair[0]).as_secs_f64() * 1e3)),
@@ -302,7 +302,7 @@ fn check_deadline_step(step_range_ms: Range<f64>, mut run_turn: impl FnMut(&mut 
 }
 
 #[test]
-fn deadline_grows_without_a_bound_after_failed_turns_with_a_certificate() {
+fn deadline_grows_without_a_bound_after_failed_views_with_a_certificate() {
     check_deadline_step(9.9..10.1, |fixture| {
         if fixture.get_attempt() == 0 {
             fixture.measure_deadline(PROMPT_REPLY);
@@ -314,7 +314,7 @@ fn deadline_grows_without_a_bound_after_failed_turns_with_a_certificate() {
 
 /// Each commit is late, and has the certificate of an earlier view. The next batch gets two base timeouts.
 #[test]
-fn deadline_grows_without_a_bound_after_failed_turns_with_a_commit_and_no_certificate() {
+fn deadline_grows_without_a_bound_after_failed_views_with_a_commit_and_no_certificate() {
     let mut header = None;
     check_deadline_step(20.0..30.0, |fixture| {
         let late_header = header.take().unwrap_or_else(|| fixture.send_requests(&[1]));
@@ -357,14 +357,17 @@ fn false_delay_counts_up_to_a_block_interval_per_missed_view_and_only_until_any_
 fn leader_that_answers_no_probe_gets_no_backoff() {
     let mut fixture = Fixture::start_active();
     fixture.measure_deadline(PROMPT_REPLY);
-    for turn in 0..30 {
+    for view_index in 0..30 {
         let is_silent = fixture.producer.get_status().leader == Some(ValidatorIndex(3));
         let duration = fixture.wait_for_next_view(3, PROMPT_REPLY);
-        assert!(turn < 10 || is_silent == (duration == FIRST_DEADLINE), "turn {turn}: {duration:?}");
+        assert!(
+            view_index < 10 || is_silent == (duration == FIRST_DEADLINE),
+            "view {view_index}: {duration:?}"
+        );
     }
 }
 
-/// The sides of a partition reach the producer, so it ends turn after turn. A faulty leader may have the last one.
+/// The sides of a partition reach the producer, so it ends view after view. A faulty leader may have the last one.
 #[test]
 fn minute_of_failed_turns_after_one_slow_probe_does_not_raise_the_deadline_to_many_seconds() {
     let slow_reply = Duration::from_secs(3);
@@ -384,7 +387,7 @@ fn minute_of_failed_turns_after_one_slow_probe_does_not_raise_the_deadline_to_ma
     assert!(deadlines[1..].iter().all(|deadline| (1_500..2_500).contains(deadline)), "{deadlines:?}");
 }
 
-/// The last turn's probes are prompt, so only the backoff lengthens it.
+/// The last view's probes are prompt, so only the backoff lengthens it.
 #[test]
 fn minute_of_failed_turns_raises_the_deadline_to_many_seconds_if_a_quorum_is_repeatedly_slow() {
     let mut fixture = Fixture::start_active();
@@ -479,7 +482,7 @@ fn reply_to_a_probe_that_was_never_sent_earns_the_leader_no_slack() {
 }
 
 #[test]
-fn successor_gets_the_batches_of_a_late_turn_once_and_only_on_a_slow_network() {
+fn successor_gets_the_batches_of_a_late_view_once_and_only_on_a_slow_network() {
     for (round_trip, is_standby_expected) in [(PROMPT_REPLY, false), (INTERVAL, true)] {
         let mut fixture = Fixture::start_active();
         fixture.producer.set_round_trip(round_trip);
@@ -502,10 +505,10 @@ fn successor_gets_the_batches_of_a_late_turn_once_and_only_on_a_slow_network() {
 }
 
 #[test]
-fn turn_starts_after_the_slow_start_that_its_time_as_standby_has_not_covered() {
+fn view_starts_after_the_slow_start_that_its_time_as_standby_has_not_covered() {
     let mut fixture = Fixture::start_active();
     fixture.producer.set_round_trip(INTERVAL);
-    // The second leader is the standby for the first one's slack, and the third for the whole second turn.
+    // The second leader is the standby for the first one's slack, and the third for the whole second view.
     assert_eq!(fixture.measure_deadline(PROMPT_REPLY), INTERVAL * 37 / 10);
     assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), INTERVAL * 33 / 10 + FIRST_DEADLINE);
     assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), FIRST_DEADLINE);
@@ -533,7 +536,7 @@ fn round_trip_that_is_too_short_to_raise_the_base_timeout_lengthens_the_round_ti
 }
 
 #[test]
-fn round_trips_in_the_commit_latency_give_the_next_leader_no_allowance() {
+fn round_trips_in_the_commit_latency_give_the_next_leader_no_congestion_margin() {
     let durations = [Duration::ZERO, INTERVAL].map(|round_trip| {
         let mut fixture = Fixture::start_active();
         fixture.producer.set_round_trip(round_trip);
@@ -543,25 +546,25 @@ fn round_trips_in_the_commit_latency_give_the_next_leader_no_allowance() {
             fixture.producer.monitor.record_commit(fixture.now.elapsed, batch, View::default())
         });
         fixture.measure_deadline(PROMPT_REPLY);
-        // The second turn waits for slow start.
+        // The second view waits for slow start.
         fixture.wait_for_next_view(3, PROMPT_REPLY);
         fixture.wait_for_next_view(3, PROMPT_REPLY)
     });
     assert!(durations[0] > FIRST_DEADLINE + INTERVAL && durations[1] == FIRST_DEADLINE, "{durations:?}");
 }
 
-/// Sends one batch whose upload takes `duration` for each leader. Returns the durations of the turns that interrupt it.
-fn list_interrupted_turns(duration: Duration, is_progressing: bool) -> Vec<Duration> {
-    let (mut fixture, mut turns) = (Fixture::start_active(), Vec::new());
+/// Sends one batch whose upload takes `duration` for each leader. Returns the durations of the views that interrupt it.
+fn list_interrupted_views(duration: Duration, is_progressing: bool) -> Vec<Duration> {
+    let (mut fixture, mut durations) = (Fixture::start_active(), Vec::new());
     fixture.send_requests(&[1]);
     let (mut start_time, mut announced_timeout) = (fixture.now.elapsed, Duration::ZERO);
-    while fixture.now.elapsed < start_time + duration && turns.len() < 8 {
+    while fixture.now.elapsed < start_time + duration && durations.len() < 8 {
         fixture.now.elapsed += PROMPT_REPLY;
         let sent_time = (fixture.now.elapsed - start_time) * is_progressing.into();
         fixture.producer.sample_upload(fixture.now, |_| (duration - sent_time).as_micros() as usize);
         fixture.producer.handle_timer(fixture.now);
         let messages = fixture.poll_output().messages;
-        let is_new_turn = fixture.get_attempt() as usize > turns.len();
+        let is_new_view = fixture.get_attempt() as usize > durations.len();
         for envelope in messages {
             match envelope.message {
                 Message::Probe(probe) => {
@@ -570,26 +573,26 @@ fn list_interrupted_turns(duration: Duration, is_progressing: bool) -> Vec<Durat
                 Message::TransferNotice { timeout_ms } => {
                     announced_timeout = Duration::from_millis(timeout_ms.into())
                 }
-                Message::Batch(_) => assert!(is_new_turn || !is_progressing, "a running upload was repeated"),
+                Message::Batch(_) => assert!(is_new_view || !is_progressing, "a running upload was repeated"),
                 _ => {}
             }
         }
-        if is_new_turn {
-            turns.push(fixture.now.elapsed - std::mem::replace(&mut start_time, fixture.now.elapsed));
+        if is_new_view {
+            durations.push(fixture.now.elapsed - std::mem::replace(&mut start_time, fixture.now.elapsed));
         }
     }
     assert!(!is_progressing || announced_timeout > duration / 2, "{announced_timeout:?}");
-    turns
+    durations
 }
 
 #[test]
 fn turns_double_until_a_running_upload_fits_and_a_stalled_one_gets_no_such_time() {
     let duration = Duration::from_secs(20);
-    let turns = list_interrupted_turns(duration, true);
-    assert!(turns.len() < 8 && turns.iter().sum::<Duration>() < 2 * duration, "{turns:?}");
-    assert!(turns[0] < 4 * INTERVAL, "a leader extended its own turn: {turns:?}");
-    let turns = list_interrupted_turns(duration, false);
-    assert!(turns.len() == 8 && turns.iter().all(|turn| turn.as_secs() < 2), "{turns:?}");
+    let durations = list_interrupted_views(duration, true);
+    assert!(durations.len() < 8 && durations.iter().sum::<Duration>() < 2 * duration, "{durations:?}");
+    assert!(durations[0] < 4 * INTERVAL, "a leader extended its own duration: {durations:?}");
+    let durations = list_interrupted_views(duration, false);
+    assert!(durations.len() == 8 && durations.iter().all(|duration| duration.as_secs() < 2), "{durations:?}");
 }
 
 #[test]

@@ -8,7 +8,7 @@ use super::*;
 
 const TIME_STEP: Duration = Duration::from_millis(5);
 const COPY_TIME: Duration = Duration::from_secs(6);
-const MAX_TURN_TIME: Duration = Duration::from_secs(600);
+const MAX_VIEW_TIME: Duration = Duration::from_secs(600);
 
 /// The producer's unsent bytes and each validator's status.
 type LinkState = (usize, ProbeStatus);
@@ -24,7 +24,7 @@ fn build_receiving_state(proposal_step: u32) -> LinkState {
 impl Fixture {
     /// Runs until the view changes or for `timeout`. `get_state` takes the time since the call.
     /// Returns that time, and each `TransferNotice`'s time and `timeout_ms`.
-    fn run_turn(
+    fn run_view(
         &mut self,
         timeout: Duration,
         get_state: impl Fn(Duration) -> LinkState,
@@ -48,9 +48,9 @@ impl Fixture {
         (time, notices)
     }
 
-    /// The durations of `turn_count` turns without a commit.
-    fn run_turns(&mut self, turn_count: usize, get_state: impl Fn(Duration) -> LinkState) -> Vec<Duration> {
-        (0..turn_count).map(|_| self.run_turn(MAX_TURN_TIME, &get_state).0).collect()
+    /// The durations of `view_count` views without a commit.
+    fn run_views(&mut self, view_count: usize, get_state: impl Fn(Duration) -> LinkState) -> Vec<Duration> {
+        (0..view_count).map(|_| self.run_view(MAX_VIEW_TIME, &get_state).0).collect()
     }
 }
 
@@ -64,7 +64,7 @@ fn build_repeated_upload_state(time: Duration) -> LinkState {
 fn start_with_interrupted_upload() -> (Fixture, SignedBatchHeader) {
     let mut fixture = Fixture::start_active();
     let header = fixture.send_requests(&[1]);
-    fixture.run_turns(8, |time| build_upload_state(MAX_TURN_TIME - time));
+    fixture.run_views(8, |time| build_upload_state(MAX_VIEW_TIME - time));
     assert!(fixture.producer.monitor.transfer.get_timeout().as_secs() > 60);
     (fixture, header)
 }
@@ -73,30 +73,36 @@ fn start_with_interrupted_upload() -> (Fixture, SignedBatchHeader) {
 fn resent_batch_does_not_lengthen_the_turns_of_a_partition() {
     let mut fixture = Fixture::start_active();
     fixture.send_requests(&[1]);
-    let turns = fixture.run_turns(14, build_repeated_upload_state);
-    assert!(turns[13] > COPY_TIME && turns.iter().all(|&turn| turn < 2 * COPY_TIME), "{turns:?}");
+    let durations = fixture.run_views(14, build_repeated_upload_state);
+    assert!(
+        durations[13] > COPY_TIME && durations.iter().all(|&duration| duration < 2 * COPY_TIME),
+        "{durations:?}"
+    );
 }
 
 #[test]
 fn partitioned_leaders_cost_one_upload_each_even_with_a_long_transfer_timeout() {
-    let turns = start_with_interrupted_upload().0.run_turns(6, build_repeated_upload_state);
-    assert!(turns.iter().all(|turn| (COPY_TIME..2 * COPY_TIME).contains(turn)), "{turns:?}");
+    let durations = start_with_interrupted_upload().0.run_views(6, build_repeated_upload_state);
+    assert!(durations.iter().all(|duration| (COPY_TIME..2 * COPY_TIME).contains(duration)), "{durations:?}");
 }
 
 #[test]
 fn turn_after_a_completed_upload_does_not_grow_with_the_upload_time() {
     let upload_time = Duration::from_secs(50);
     let (mut fixture, _) = start_with_interrupted_upload();
-    let turns = fixture.run_turns(1, |time| build_upload_state(upload_time.saturating_sub(time)));
-    assert_eq!((turns[0] - upload_time).as_secs(), 5);
+    let durations = fixture.run_views(1, |time| build_upload_state(upload_time.saturating_sub(time)));
+    assert_eq!((durations[0] - upload_time).as_secs(), 5);
 }
 
 #[test]
 fn resent_proposal_does_not_lengthen_the_turns_of_a_partition() {
     let mut fixture = Fixture::start_active();
     fixture.send_requests(&[1]);
-    let turns = fixture.run_turns(14, |time| build_receiving_state((time >= COPY_TIME).into()));
-    assert!(turns[13] > COPY_TIME && turns.iter().all(|&turn| turn < 2 * COPY_TIME), "{turns:?}");
+    let durations = fixture.run_views(14, |time| build_receiving_state((time >= COPY_TIME).into()));
+    assert!(
+        durations[13] > COPY_TIME && durations.iter().all(|&duration| duration < 2 * COPY_TIME),
+        "{durations:?}"
+    );
 }
 
 #[test]
@@ -104,10 +110,10 @@ fn transfer_time_of_proposals_does_not_raise_the_backoff_of_a_partition() {
     let mut fixture = Fixture::start_active();
     fixture.send_requests(&[1]);
     let get_state = |time: Duration| build_receiving_state((time >= COPY_TIME).into());
-    fixture.run_turns(8, get_state);
+    fixture.run_views(8, get_state);
     let proposal_delay_ms = COPY_TIME.as_millis() as u32;
-    let turns = fixture.run_turns(8, |time| (0, ProbeStatus { proposal_delay_ms, ..get_state(time).1 }));
-    assert!(turns.iter().all(|turn| (COPY_TIME..2 * COPY_TIME).contains(turn)), "{turns:?}");
+    let durations = fixture.run_views(8, |time| (0, ProbeStatus { proposal_delay_ms, ..get_state(time).1 }));
+    assert!(durations.iter().all(|duration| (COPY_TIME..2 * COPY_TIME).contains(duration)), "{durations:?}");
 }
 
 #[test]
@@ -119,7 +125,7 @@ fn message_after_a_certified_proposal_counts_as_a_transfer() {
     let mut progress = fixture.build_progress(1);
     progress.sync_info.highest_certificate = QuorumCertificate { vote, aggregate };
     fixture.deliver_progress(0, progress);
-    assert_eq!(fixture.run_turn(5 * COPY_TIME, |_| build_receiving_state(1)).0, 5 * COPY_TIME);
+    assert_eq!(fixture.run_view(5 * COPY_TIME, |_| build_receiving_state(1)).0, 5 * COPY_TIME);
 }
 
 #[test]
@@ -127,7 +133,7 @@ fn last_receivers_extend_a_transfer_by_at_most_its_proven_time() {
     let extensions = [Duration::ZERO, COPY_TIME].map(|proven_time| {
         let (mut fixture, _) = start_with_interrupted_upload();
         let (start_time, view) = (fixture.now.elapsed, fixture.producer.get_status().view);
-        fixture.run_turn(proven_time, |_| build_receiving_state(0));
+        fixture.run_view(proven_time, |_| build_receiving_state(0));
         while fixture.producer.get_status().view == view {
             fixture.now.elapsed += TIME_STEP;
             for envelope in fixture.poll_output().messages {
@@ -150,8 +156,8 @@ fn last_receivers_extend_a_transfer_by_at_most_its_proven_time() {
 fn probes_that_an_upload_delays_do_not_raise_the_backoff_of_a_partition() {
     let mut fixture = Fixture::start_active();
     fixture.send_requests(&[1]);
-    fixture.run_turns(8, build_repeated_upload_state);
-    let turns = [(); 20].map(|()| {
+    fixture.run_views(8, build_repeated_upload_state);
+    let durations = [(); 20].map(|()| {
         fixture.now.elapsed += Duration::from_secs(1);
         let messages = fixture.poll_output().messages;
         let Some(Message::Probe(probe)) =
@@ -163,9 +169,9 @@ fn probes_that_an_upload_delays_do_not_raise_the_backoff_of_a_partition() {
         (0..4).for_each(|sender| {
             fixture.deliver_probe_status(sender, probe.view, probe.probe_id, ProbeStatus::default())
         });
-        fixture.run_turn(MAX_TURN_TIME, build_repeated_upload_state).0
+        fixture.run_view(MAX_VIEW_TIME, build_repeated_upload_state).0
     });
-    assert!(turns.iter().all(|turn| (COPY_TIME..2 * COPY_TIME).contains(turn)), "{turns:?}");
+    assert!(durations.iter().all(|duration| (COPY_TIME..2 * COPY_TIME).contains(duration)), "{durations:?}");
 }
 
 #[test]
@@ -174,7 +180,7 @@ fn probe_that_an_announced_upload_delays_is_repeated_only_once_a_second() {
     let (mut open_probes, mut probe_count, mut time) = (VecDeque::new(), 0, Duration::ZERO);
     while time < COPY_TIME {
         (time, fixture.now.elapsed) = (time + TIME_STEP, fixture.now.elapsed + TIME_STEP);
-        fixture.producer.sample_upload(fixture.now, |_| build_upload_state(MAX_TURN_TIME - time).0);
+        fixture.producer.sample_upload(fixture.now, |_| build_upload_state(MAX_VIEW_TIME - time).0);
         for envelope in fixture.poll_output().messages {
             let Message::Probe(probe) = envelope.message else { continue };
             open_probes.push_back((time + 3 * INTERVAL, probe));
@@ -193,7 +199,7 @@ fn probe_that_an_announced_upload_delays_is_repeated_only_once_a_second() {
 fn transfer_notice_is_repeated_during_an_upload_and_withdrawn_after_it() {
     let (mut fixture, _) = start_with_interrupted_upload();
     let (_, mut notices) =
-        fixture.run_turn(COPY_TIME * 3 / 2, |time| build_upload_state(COPY_TIME.saturating_sub(time)));
+        fixture.run_view(COPY_TIME * 3 / 2, |time| build_upload_state(COPY_TIME.saturating_sub(time)));
     assert!(
         notices.is_sorted_by(|earlier, later| later.0 <= earlier.0 + Duration::from_secs(1)),
         "{notices:?}"
@@ -213,7 +219,7 @@ fn commit_after_a_fast_upload_withdraws_the_transfer_notice_and_the_next_turn_ha
     assert!(messages.iter().any(|envelope| envelope.message == Message::TransferNotice { timeout_ms: 0 }));
     fixture.producer.send_empty_batch(fixture.now, BatchDraws::default());
     assert_eq!(
-        fixture.run_turn(MAX_TURN_TIME, |time| build_upload_state(INTERVAL.saturating_sub(time))).1,
+        fixture.run_view(MAX_VIEW_TIME, |time| build_upload_state(INTERVAL.saturating_sub(time))).1,
         []
     );
 }
@@ -231,8 +237,8 @@ fn wait_behind_an_earlier_upload_does_not_count_against_the_leader() {
                 fixture.deliver_probe_status(sender, probe.view, probe.probe_id, ProbeStatus::default());
             }
         }
-        let (turn_time, _) = fixture.run_turn(MAX_TURN_TIME, |_| build_upload_state(Duration::ZERO));
-        turn_time.as_millis() / INTERVAL.as_millis()
+        let (view_time, _) = fixture.run_view(MAX_VIEW_TIME, |_| build_upload_state(Duration::ZERO));
+        view_time.as_millis() / INTERVAL.as_millis()
     });
     assert_eq!(interval_counts, [0, 1]);
 }

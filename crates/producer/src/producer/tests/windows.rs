@@ -15,7 +15,7 @@ fn list_handover(output: ProducerOutput<()>) -> Vec<Option<u64>> {
 }
 
 /// Returns the headers of 12 uncommitted batches, and what the successor of a deposed leader receives.
-fn fail_turn_with_backlog(fixture: &mut Fixture) -> (Vec<SignedBatchHeader>, Vec<Option<u64>>) {
+fn fail_view_with_backlog(fixture: &mut Fixture) -> (Vec<SignedBatchHeader>, Vec<Option<u64>>) {
     for _ in 0..12 {
         let sealed = seal_batch(&fixture.committee, &[]).unwrap();
         let sealed = SealedPayload { payload: vec![0; BATCH_BYTES].into(), ..sealed };
@@ -37,7 +37,7 @@ fn fail_turn_with_backlog(fixture: &mut Fixture) -> (Vec<SignedBatchHeader>, Vec
 #[test]
 fn successor_of_a_deposed_leader_gets_two_small_blocks_and_twice_as_much_with_each_commit() {
     let mut fixture = Fixture::start_active();
-    let (headers, handover) = fail_turn_with_backlog(&mut fixture);
+    let (headers, handover) = fail_view_with_backlog(&mut fixture);
     assert_eq!(headers.len(), 12);
     assert_eq!(handover, [Some(1), Some(2), None, Some(3), Some(4)]);
     assert_eq!(list_handover(fixture.commit_batches(headers[..2].to_vec())), [5, 6, 7, 8].map(Some));
@@ -47,7 +47,7 @@ fn successor_of_a_deposed_leader_gets_two_small_blocks_and_twice_as_much_with_ea
 #[test]
 fn batches_outside_the_window_are_not_repeated_and_no_further_one_is_sealed() {
     let mut fixture = Fixture::start_active();
-    fail_turn_with_backlog(&mut fixture);
+    fail_view_with_backlog(&mut fixture);
     let records = vec![Record::parse_json(br#"{"kind":"bet","data":1}"#).unwrap()];
     fixture.queue.push_request(Request { idempotency_key: None, records }, (), 0).unwrap();
     fixture.now.elapsed += Duration::from_secs(5);

@@ -7,17 +7,17 @@ use wildgate_consensus::{Replica, Schedule, get_schedule_seed};
 use wildgate_types::{Block, Committee, Digest, Epoch, View};
 
 #[derive(Default)]
-pub(crate) struct TurnForecast {
+pub(crate) struct LeaderForecast {
     /// The last view that was checked.
     view: Option<View>,
-    turn_distance: usize,
+    own_view_distance: usize,
     /// An unchecked block that decides the leaders of an epoch.
     deciding_block: Option<(Digest, Epoch)>,
-    /// The next epoch, and the failed turns that would precede this validator's in it.
+    /// The next epoch, and the failed views that would precede this validator's in it.
     prediction: Option<(Epoch, usize)>,
 }
 
-impl TurnForecast {
+impl LeaderForecast {
     /// Takes each block that the validator stores.
     pub fn record_block(&mut self, committee: &Committee, block: &Block) {
         let parameters = committee.get_parameters();
@@ -29,8 +29,8 @@ impl TurnForecast {
     }
 
     /// The fewest leaders that must fail before this validator leads, in this epoch or probably in the next.
-    pub fn get_turn_distance(&self) -> usize {
-        self.turn_distance
+    pub fn get_own_view_distance(&self) -> usize {
+        self.own_view_distance
     }
 
     /// Returns `false` if neither the view nor the prediction has changed.
@@ -38,14 +38,14 @@ impl TurnForecast {
         let (view, index) = (replica.get_view(), replica.get_index());
         if let Some((hash, epoch)) = self.deciding_block.take() {
             self.prediction =
-                Some((epoch, predict_schedule(replica, hash, epoch).count_turns_before(0, index)));
+                Some((epoch, predict_schedule(replica, hash, epoch).count_views_before(0, index)));
         } else if self.view == Some(view) {
             return false;
         }
         self.view = Some(view);
         self.prediction.take_if(|(epoch, _)| *epoch <= view.epoch);
-        let distance = replica.get_schedule().count_turns_before(view.attempt, index);
-        self.turn_distance = self.prediction.map_or(distance, |(_, predicted)| predicted.min(distance));
+        let distance = replica.get_schedule().count_views_before(view.attempt, index);
+        self.own_view_distance = self.prediction.map_or(distance, |(_, predicted)| predicted.min(distance));
         true
     }
 }
