@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use wildgate_api::activity::{
     ACTIVITY_PATH, ActivityCursor, ActivityEvent, ActivityPage, SelectionEvent, WriteGroup,
 };
-use wildgate_server::require_control_token;
+use wildgate_http::require_control_token;
 use wildgate_types::{ValidatorIndex, View};
 
 /// Writes that are sent within one slot of this length form a group.

@@ -58,15 +58,14 @@ use tokio::task::JoinSet;
 use wildgate_checkpoint::{HistoryFetcher, Maintenance, RestoredChain};
 use wildgate_client::{ChainEvent, ChainObserver, Client, ClientConfig, ClockFile};
 use wildgate_consensus::{Checkpoint, LightClient};
+use wildgate_http::{WaitingRequest, WriteRoute, serve_with_writes};
 use wildgate_node::receipt_file::{RECEIPT_FILE_NAME, ReceiptFile};
 use wildgate_node::{
     AppRecorder, BLOCKING_THREAD_KEEP_ALIVE, HttpAccess, NodeConfig, NodeContext, NodeReport,
     build_http_client, start_blocking_thread,
 };
 use wildgate_payload::seal_batch;
-use wildgate_server::{
-    ChainIndex, ReadLimits, WaitingRequest, WriteRoute, build_read_router, serve_with_writes, trace_app_reads,
-};
+use wildgate_server::{ChainIndex, ReadLimits, build_read_router, trace_app_reads};
 use wildgate_types::{Block, Peer};
 
 use crate::activity::ActivityLog;
@@ -108,7 +107,7 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
         config.addresses.validators.iter().map(|address| address.http.clone()).collect();
     start_blocking_thread(&Handle::current());
     let http_runtimes = start_http_threads(core_count)?;
-    http_runtimes.iter().for_each(|runtime| drop(runtime.spawn(wildgate_server::detect_suspensions())));
+    http_runtimes.iter().for_each(|runtime| drop(runtime.spawn(wildgate_http::detect_suspensions())));
     let read_limits = start_read_runtimes(core_count)?;
     let data_dir = config.data_dir.clone();
     let (retention, log_maintenance) =

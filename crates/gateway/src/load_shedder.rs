@@ -191,7 +191,7 @@ impl LoadShedder {
         let (now, mut state) = (self.start_time.elapsed(), self.state.lock());
         let mut result = state.check_backlog(now, (status.committed_height, status.view));
         if result.is_ok()
-            && wildgate_server::is_thread_overloaded()
+            && wildgate_http::is_thread_overloaded()
             && !state.refused_keys.waive_refusal(now, key)
         {
             result = Err(Overload::Intake);

@@ -7,9 +7,10 @@ use axum::http::HeaderMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::sync::watch;
 use wildgate_api::{Problem, ProblemCode};
+use wildgate_http::measure_arrival;
 use wildgate_node::NodeFaults;
 use wildgate_node::tracer::get_monotonic_time_us;
-use wildgate_server::{ChainIndex, RetainedLog, measure_arrival};
+use wildgate_server::{ChainIndex, RetainedLog};
 use wildgate_storage::LogReader;
 use wildgate_types::{Height, History, Retention};
 

@@ -8,10 +8,11 @@ use std::sync::atomic::AtomicUsize;
 use futures::future::BoxFuture;
 use wildgate_api::Problem;
 use wildgate_client::Client;
+use wildgate_http::LatencyHistogram;
 use wildgate_node::working_directory::expand_working_directory;
 use wildgate_node::{NodeReport, SUPERSESSION_COUNTER};
 use wildgate_payload::{DecodedBatch, LabelFilter};
-use wildgate_server::{ChainIndex, LatencyHistogram, LogSource, Readiness, Store};
+use wildgate_server::{ChainIndex, LogSource, Readiness, Store};
 use wildgate_types::{
     BatchHeader, Block, BlsSignature, CommitProof, Height, History, Position, ProducerId, Round,
 };

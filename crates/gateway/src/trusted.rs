@@ -15,7 +15,8 @@ use bytes::{Bytes, BytesMut};
 use futures::TryStreamExt;
 use memchr::memmem::rfind;
 use wildgate_api::{Problem, Receipt, Status};
-use wildgate_server::{ReadCursor, ResponseBudget};
+use wildgate_http::ResponseBudget;
+use wildgate_server::ReadCursor;
 use wildgate_trace::is_app_request;
 use wildgate_types::{Height, ValidatorIndex};
 
@@ -28,7 +29,7 @@ const FORWARDED_RESPONSE_HEADERS: [HeaderName; 5] = [
     header::CONTENT_LENGTH,
     header::CONTENT_TYPE,
     header::RETRY_AFTER,
-    wildgate_server::PROXY_BUFFERING_HEADER,
+    wildgate_http::PROXY_BUFFERING_HEADER,
 ];
 /// A validator that is down keeps its listening socket, so only a timeout ends a request to it.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);

@@ -15,8 +15,9 @@ use bytes::Bytes;
 use futures::StreamExt;
 use wildgate_api::{Problem, Receipt};
 use wildgate_client::MAX_IDEMPOTENCY_KEY_BYTES;
+use wildgate_http::WaitingRequest;
 use wildgate_node::RECEIPT_TIMEOUT;
-use wildgate_server::{QueryParameters, WaitingRequest};
+use wildgate_server::QueryParameters;
 use wildgate_trace::{Delivery, is_sdk_request};
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 

@@ -7,12 +7,11 @@ use axum::http::{HeaderMap, StatusCode};
 use parking_lot::Mutex;
 use wildgate_api::Problem;
 use wildgate_findings::{FindingSettings, MAX_TEXT_COUNT, summarize_records};
+use wildgate_http::{check_delivery, measure_arrival};
 use wildgate_node::get_unix_time_ms;
 use wildgate_node::tracer::{TraceConfig, record_event, record_request};
 use wildgate_payload::Record;
-use wildgate_server::{
-    ChainIndex, TracedRequest, check_delivery, convert_receipt, describe_request, measure_arrival,
-};
+use wildgate_server::{ChainIndex, TracedRequest, convert_receipt, describe_request};
 use wildgate_trace::{Delivery, Event, Request, RoundTiming, Write};
 use wildgate_types::{Round, TokenBucket};
 

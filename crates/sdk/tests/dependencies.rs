@@ -2,10 +2,11 @@
 
 use std::process::Command;
 
-const FORBIDDEN_PACKAGES: [&str; 8] = [
+const FORBIDDEN_PACKAGES: [&str; 9] = [
     "axum",
     "wildgate-consensus",
     "wildgate-gateway",
+    "wildgate-http",
     "wildgate-server",
     "wildgate-storage",
     "wildgate-supervisor",

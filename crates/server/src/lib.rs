@@ -1,27 +1,13 @@
-//! Wildgate's HTTP server: the access guard, and the read routes that gateways and validators share.
+//! The read routes that gateways and validators share, and the trace of the app's requests. `wildgate-http` serves them.
 //! `docs/reference/http-api.md` is the reference for users.
 
-mod arrival;
-mod backlog;
 mod batch_cache;
-mod budget;
-mod client_socket;
-mod connection;
 mod descending_scan;
-mod disconnect;
 mod drand;
-mod event_source;
-mod guard;
-mod half_close;
-mod hyper_exchange;
 mod index;
-mod intake;
 mod label_table;
-mod listener;
 mod loaded_batch;
-mod metrics;
 mod openapi;
-mod plain_request;
 mod query;
 mod read_trace;
 mod reader;
@@ -33,30 +19,16 @@ mod routes;
 mod scan;
 mod scan_cursor;
 mod scheduler;
-mod server;
 mod shared_scan;
 mod signer_counts;
 mod source;
-mod stall;
 mod stream_trace;
 #[cfg(test)]
 mod test_log;
-mod thread_pool;
-mod truncation;
 mod view_history;
-mod waiting_writes;
 
-pub use arrival::{detect_suspensions, measure_arrival};
-pub use backlog::LISTEN_BACKLOG;
-pub use budget::ResponseBudget;
-pub use connection::create_connection_reset;
 pub use drand::{RoundSource, build_drand_router};
-pub use event_source::PROXY_BUFFERING_HEADER;
-pub use guard::{check_bearer_token, require_control_token};
-pub use half_close::check_delivery;
 pub use index::ChainIndex;
-pub use intake::is_thread_overloaded;
-pub use metrics::{LatencyHistogram, build_metrics_response};
 pub use openapi::build_openapi_document;
 pub use query::{DEFAULT_PAGE_LIMIT, QueryParameters};
 pub use read_trace::{ReadCursor, trace_app_reads};
@@ -65,7 +37,4 @@ pub use request_trace::{TracedRequest, convert_receipt, describe_request};
 pub use retained::RetainedLog;
 pub use routes::build_read_router;
 pub use scheduler::ReadLimits;
-pub use server::{WriteRoute, serve_http, serve_with_writes};
 pub use source::{LogSource, ResponseEditor};
-pub use truncation::truncate_response;
-pub use waiting_writes::WaitingRequest;

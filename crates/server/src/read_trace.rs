@@ -14,14 +14,12 @@ use axum::response::Response;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use wildgate_api::{DrawStatus, Problem};
+use wildgate_http::{HalfClose, Truncation, check_delivery, measure_arrival};
 use wildgate_node::AppRecorder;
 use wildgate_trace::{Delivery, is_app_request};
 
-use crate::arrival::measure_arrival;
-use crate::half_close::{HalfClose, check_delivery};
 use crate::request_trace::{TracedRequest, describe_request};
 use crate::stream_trace::trace_stream;
-use crate::truncation::Truncation;
 
 const API_PREFIXES: [&str; 5] = ["/v1/records", "/v1/heights", "/v1/draws", "/v1/proofs/", "/v1/status"];
 

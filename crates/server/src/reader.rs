@@ -9,11 +9,11 @@ use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use tokio::sync::Semaphore;
 use wildgate_api::Problem;
+use wildgate_http::ResponseBudget;
 use wildgate_payload::MAX_EXCERPT_RECORD_COUNT;
 use wildgate_types::{BatchHeader, Block, Height, Position, Span};
 
 use crate::batch_cache::{BatchCache, BatchLocation, BatchSlot};
-use crate::budget::ResponseBudget;
 use crate::loaded_batch::{EntryKind, LoadedBatch};
 use crate::round_waiters::RoundWaiters;
 use crate::scheduler::{BatchAccess, LogRegion, ReadScheduler, ReadSize};

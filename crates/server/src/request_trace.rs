@@ -7,11 +7,9 @@ use std::time::Instant;
 
 use axum::http::{HeaderMap, Uri};
 use wildgate_api::{Problem, ProblemCode, Receipt};
+use wildgate_http::{HalfClose, get_connection_index, get_half_close};
 use wildgate_node::tracer::{record_event, record_request};
 use wildgate_trace::{Delivery, Event, FaultId, Request, RequestId, Response, SmolStr, is_sdk_request};
-
-use crate::half_close::{HalfClose, get_half_close};
-use crate::listener::get_connection_index;
 
 /// It holds a filter with the longest key, percent-encoded.
 const MAX_TARGET_BYTES: usize = 4 << 10;

@@ -6,10 +6,9 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use wildgate_api::{Draw, HeightSummary, Problem, Status};
+use wildgate_http::LatencyHistogram;
 use wildgate_payload::{DecodedBatch, LabelFilter};
 use wildgate_types::{BatchHeader, BlsSignature, Height, History, Position, Round};
-
-use crate::LatencyHistogram;
 
 /// A node's committed log. A block must be readable here before it is appended to the `ChainIndex`.
 pub trait LogSource: History + Send + Sync + 'static {

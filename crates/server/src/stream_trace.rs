@@ -6,11 +6,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use axum::body::{Body, BodyDataStream, Bytes};
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
+use wildgate_http::{check_half_close, get_probe_interval};
 use wildgate_node::tracer::record_event;
 use wildgate_trace::{Delivery, Event};
 
-use crate::disconnect::get_probe_interval;
-use crate::half_close::check_half_close;
 use crate::request_trace::TracedRequest;
 
 /// A comment, which clients ignore.

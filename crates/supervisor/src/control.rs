@@ -73,7 +73,7 @@ pub(crate) async fn serve_control(supervisor: Arc<Supervisor>, listener: TcpList
         .merge(wildgate_report::create_asset_router());
     // A request has one bearer token, and `require_token` demands the control token.
     let access = wildgate_node::HttpAccess { write_token: None, ..supervisor.addresses.get_http_access() };
-    Ok(wildgate_server::serve_http(listener, router, &access).await?)
+    Ok(wildgate_http::serve_http(listener, router, &access).await?)
 }
 
 fn create_machine_routes() -> Router<Arc<Supervisor>> {
@@ -114,7 +114,7 @@ async fn require_token(
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    wildgate_server::check_bearer_token(
+    wildgate_http::check_bearer_token(
         &supervisor.get_settings().control_token,
         request.method(),
         request.headers(),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use axum::extract::State;
 use axum::response::Response;
 use wildgate_api::Problem;
-use wildgate_server::build_metrics_response;
+use wildgate_http::build_metrics_response;
 
 use crate::control::SupervisorExtractor;
 

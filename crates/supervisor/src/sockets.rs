@@ -12,7 +12,7 @@ use socket2::{Domain, Socket, Type};
 use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::placement::Ports;
 use wildgate_control::settings::Settings;
-use wildgate_server::LISTEN_BACKLOG;
+use wildgate_http::LISTEN_BACKLOG;
 use wildgate_types::Peer;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);

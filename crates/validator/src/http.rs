@@ -14,11 +14,10 @@ use futures::TryFutureExt;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use wildgate_api::Problem;
+use wildgate_http::serve_http;
 use wildgate_node::{AppRecorder, HttpAccess};
 use wildgate_payload::{DecodedBatch, decode_batch, decode_copy, decode_excerpt};
-use wildgate_server::{
-    LogSource, ReadLimits, ResponseEditor, build_read_router, serve_http, trace_app_reads,
-};
+use wildgate_server::{LogSource, ReadLimits, ResponseEditor, build_read_router, trace_app_reads};
 use wildgate_shards::GatewayOverload;
 use wildgate_types::{BatchHeader, Blob, Block, CommitProof, Height, History};
 

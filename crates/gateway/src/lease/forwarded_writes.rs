@@ -15,8 +15,8 @@ use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use wildgate_api::{Problem, Receipt};
 use wildgate_client::LeaseState;
+use wildgate_http::require_control_token;
 use wildgate_payload::Record;
-use wildgate_server::require_control_token;
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 use wildgate_types::{Height, ProducerId};
 

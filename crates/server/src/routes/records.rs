@@ -14,11 +14,10 @@ use wildgate_api::Problem;
 use wildgate_api::schema::{
     FilterParameters, OrderParameters, PageParameters, ProblemResponse, RecordPageSchema,
 };
+use wildgate_http::{EVENT_STREAM_HEADERS, StreamBudget};
 use wildgate_payload::write_positioned_record;
 use wildgate_types::{Height, Position};
 
-use crate::budget::StreamBudget;
-use crate::event_source::EVENT_STREAM_HEADERS;
 use crate::loaded_batch::EntryKind;
 use crate::query::{QueryParameters, parse_integer};
 use crate::reader::ReadState;

@@ -4,8 +4,8 @@ use axum::Router;
 use axum::routing::get;
 use reqwest::{Method, Response};
 use wildgate_api::{PROBLEM_CONTENT_TYPE, Problem};
+use wildgate_http::serve_http;
 use wildgate_node::HttpAccess;
-use wildgate_server::serve_http;
 
 const GAME_ORIGIN: &str = "https://game.example";
 

@@ -20,7 +20,7 @@ pub struct HalfClose {
     /// From the request's last byte to the FIN.
     pub delay: Duration,
     /// The upper bound of that time at the client. Flow control holds the end of a large request together with the FIN.
-    pub(crate) max_delay: Duration,
+    pub max_delay: Duration,
 }
 
 impl HalfClose {
@@ -29,7 +29,7 @@ impl HalfClose {
     }
 
     /// Like `may_be_timeout`, but also true for a client that half-closes with a request that flow control holds.
-    pub(crate) fn may_be_late(self) -> bool {
+    pub fn may_be_late(self) -> bool {
         self.max_delay > MAX_IMMEDIATE_CLOSE_DELAY
     }
 
@@ -53,7 +53,7 @@ tokio::task_local! {
 }
 
 /// Of the calling handler's client, if the connection has found no disconnect behind it.
-pub(crate) fn get_half_close() -> Option<HalfClose> {
+pub fn get_half_close() -> Option<HalfClose> {
     CLOSE_STATE.try_with(|state| state.half_close.get()).ok().flatten()
 }
 
@@ -64,7 +64,7 @@ pub async fn check_delivery() -> Option<HalfClose> {
 }
 
 /// Like `check_delivery`, but it returns any half-close.
-pub(crate) async fn check_half_close() -> Option<HalfClose> {
+pub async fn check_half_close() -> Option<HalfClose> {
     poll_fn(|context| {
         let half_close = get_half_close();
         if half_close.is_some() || !SOCKET_DESCRIPTOR.try_with(is_peer_closed).unwrap_or(false) {

@@ -114,7 +114,7 @@ impl DisconnectDetector {
 }
 
 /// The wait for a reset after the probe `probe_index`; `None` beyond the last probe.
-pub(crate) fn get_probe_interval(probe_index: usize) -> Option<Duration> {
+pub fn get_probe_interval(probe_index: usize) -> Option<Duration> {
     (probe_index < PROBE_BYTES.len())
         .then(|| HALF_CLOSE_CHECK_INTERVAL.min(FIRST_PROBE_INTERVAL * (1 << probe_index)))
 }

@@ -71,7 +71,7 @@ pub(crate) fn read_socket_wait() -> Option<Duration> {
 }
 
 /// Of the accepted connection whose request the calling task handles.
-pub(crate) fn get_connection_index() -> Option<usize> {
+pub fn get_connection_index() -> Option<usize> {
     CONNECTION_INDEX.try_get().ok()
 }
 

@@ -31,7 +31,7 @@ pub struct ResponseBudget {
 
 /// The extension of a stream's response, with the budget that its chunks count against.
 #[derive(Clone)]
-pub(crate) struct StreamBudget(pub ResponseBudget);
+pub struct StreamBudget(pub ResponseBudget);
 
 struct Reservation {
     byte_count: usize,

@@ -8,7 +8,7 @@ const EVENT_STREAM_TYPE: &str = "text/event-stream";
 const MIN_RETRY_MS: u64 = 100;
 /// Without it, nginx holds a stream's events until its buffer is full.
 pub const PROXY_BUFFERING_HEADER: HeaderName = HeaderName::from_static("x-accel-buffering");
-pub(crate) const EVENT_STREAM_HEADERS: [(HeaderName, &str); 3] = [
+pub const EVENT_STREAM_HEADERS: [(HeaderName, &str); 3] = [
     (header::CONTENT_TYPE, EVENT_STREAM_TYPE),
     (header::CACHE_CONTROL, "no-cache"),
     (PROXY_BUFFERING_HEADER, "no"),

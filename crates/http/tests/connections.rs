@@ -11,8 +11,8 @@ use futures::StreamExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
+use wildgate_http::serve_http;
 use wildgate_node::HttpAccess;
-use wildgate_server::serve_http;
 
 const HOUR: Duration = Duration::from_secs(3_600);
 

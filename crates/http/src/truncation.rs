@@ -14,7 +14,7 @@ const FLUSH_DELAY: Duration = Duration::from_millis(20);
 
 /// Marks a response whose last bytes are not sent. Its `Content-Length` stays that of the whole body.
 #[derive(Clone, Copy)]
-pub(crate) struct Truncation {
+pub struct Truncation {
     pub fault_id: FaultId,
     pub missing_bytes: usize,
 }

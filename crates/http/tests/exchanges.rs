@@ -13,8 +13,8 @@ use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use proptest::prelude::*;
 use tokio::runtime::{Builder, Runtime};
+use wildgate_http::{WriteRoute, create_connection_reset, serve_with_writes};
 use wildgate_node::HttpAccess;
-use wildgate_server::{WriteRoute, create_connection_reset, serve_with_writes};
 
 const LARGE_RESPONSE_BYTES: usize = 1 << 20;
 /// It fits the buffers of both sockets, but not that of the client alone.
