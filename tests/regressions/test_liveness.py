@@ -10,6 +10,9 @@ import pytest
 from harness.conditions import SetupError, require_setup, wait_until
 from harness.records import build_bet
 
+# A turn without a backoff lasts about 50 ms, so a longer interval can miss the same leader in every rotation.
+LEADER_POLL_INTERVAL_S = 0.005
+
 
 def count_log_bytes(network):
     return sum(path.stat().st_size for path in network.directory.glob("validators/*/chain.log"))
@@ -114,12 +117,13 @@ def observe_leader_order(network, is_complete):
         leaders[status["view"]["attempt"] % 10] = status["leader"]
         return len(leaders) == 10 and is_complete(status["view"]["attempt"])
 
-    require_setup(wait_until(record_leader, 60), f"the schedule is incomplete: {leaders}")
+    require_setup(wait_until(record_leader, 60, LEADER_POLL_INTERVAL_S), f"the schedule is incomplete: {leaders}")
     return leaders
 
 
 def wait_for_leader(network, indexes):
-    require_setup(wait_until(lambda: network.get_status()["leader"] in indexes, 60), f"none of {indexes} leads")
+    is_leading = wait_until(lambda: network.get_status()["leader"] in indexes, 60, LEADER_POLL_INTERVAL_S)
+    require_setup(is_leading, f"none of {indexes} leads")
 
 
 def test_faulty_leaders_use_backoff_after_partition(start_network):
