@@ -195,6 +195,9 @@ fn a_bare_quorum_commits_without_the_beacon_and_one_fewer_does_not() {
     check_network(&network, &load.stop_writers());
 }
 
+/// Twice the longest backoff of a gateway's dial after a short outage.
+const GATEWAY_REDIAL_TIME: Duration = Duration::from_secs(1);
+
 /// Wipes every validator in turn, so that the earlier records exist only as repaired shards.
 /// Returns how many heights they then repaired from a gateway. One that lagged before may have repaired others.
 fn wipe_validators_in_turn(network: &TestNetwork) -> u64 {
@@ -202,7 +205,11 @@ fn wipe_validators_in_turn(network: &TestNetwork) -> u64 {
         let loss_count = get_counter(network, index, "voting_state_losses");
         let fault_id = network.start_fault(json!({"type": "crash", "validators": [index], "disk": "wipe"}));
         let earlier_count = get_counter(network, index, "heights_repaired_from_gateway");
+        let partition_id = network.start_fault(json!({"type": "partition", "validators": [index]}));
         network.end_fault(fault_id);
+        // A repair asks only a connected gateway, and a short log is repaired faster than a gateway redials.
+        std::thread::sleep(GATEWAY_REDIAL_TIME);
+        network.end_fault(partition_id);
         wait_until("the wiped validator has recovered", || {
             let report = get_validator(network, index).report;
             report.counters.get("voting_state_losses") > Some(&loss_count) && report.pending.is_none()
