@@ -3,8 +3,8 @@
 use wildgate_control::DataDir;
 use wildgate_control::rendezvous::RendezvousFile;
 use wildgate_control::settings::Settings;
+use wildgate_directory::data_dir::read_versioned_json;
 use wildgate_findings::{FindingSettings, LogInspector, LoggedDraw};
-use wildgate_node::data_dir::read_versioned_json;
 use wildgate_payload::DecodedBatch;
 use wildgate_types::{Height, Position, Round};
 

@@ -14,7 +14,7 @@ use wildgate_control::history::MachineHistory;
 use wildgate_control::lock::is_running;
 use wildgate_control::retention::RetentionIndex;
 use wildgate_control::{DataDir, NetworkDescriptor};
-use wildgate_node::receipt_file::{has_last_receipt, read_receipt_height};
+use wildgate_directory::receipt_file::{has_last_receipt, read_receipt_height};
 use wildgate_payload::restore_payload;
 use wildgate_storage::{LogChain, LogReader, StorageError};
 use wildgate_types::{

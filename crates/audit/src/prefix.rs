@@ -6,8 +6,8 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use wildgate_control::DataDir;
 use wildgate_control::retention::AuditedPrefix;
+use wildgate_directory::data_dir::{ignore_not_found, replace_contents};
 use wildgate_findings::FindingList;
-use wildgate_node::data_dir::{ignore_not_found, replace_contents};
 use wildgate_types::{Committee, Height, KeptDraw, Position};
 
 use crate::DrawTotals;

@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout_at};
 use wildgate_consensus::LightClient;
 use wildgate_control::audit_lease::AuditLease;
 use wildgate_control::{ControlClient, DataDir, KeyFile, NetworkDescriptor};
-use wildgate_node::NodeFaults;
+use wildgate_directives::NodeFaults;
 use wildgate_shards::ShardFetcher;
 use wildgate_transport::{EventReceiver, Transport, TransportEvent};
 use wildgate_types::{

@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
 use tokio::sync::{oneshot, watch};
+use wildgate_directives::NodeFaults;
 use wildgate_node::heap::trim_heap;
 use wildgate_node::node_process::BelowRetention;
 use wildgate_node::progress::report_progress;
 use wildgate_node::{
-    HOUSEKEEPING_INTERVAL, NodeConfig, NodeFaults, ThreadPriority, lower_thread_priority,
-    wait_for_housekeeping,
+    HOUSEKEEPING_INTERVAL, NodeConfig, ThreadPriority, lower_thread_priority, wait_for_housekeeping,
 };
 use wildgate_storage::{Floors, LogReader, Rotation, SharedLog};
 use wildgate_types::{Committee, Height, Peer, Retention};

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use wildgate_node::disk_space::read_free_bytes;
+use wildgate_directory::disk_space::read_free_bytes;
 use wildgate_storage::{LogReader, Rotation, SharedLog};
 use wildgate_types::{Height, History, OFFERED_CHECKPOINT_COUNT, Peer};
 

@@ -23,9 +23,9 @@ mod user_command;
 use std::process::ExitCode;
 
 use clap::Parser;
+use wildgate_directory::working_directory::expand_working_directory;
 use wildgate_node::allocator::Allocator;
 use wildgate_node::process_limits::{describe_thread_failure, explain_process_limit};
-use wildgate_node::working_directory::expand_working_directory;
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;

@@ -9,8 +9,8 @@ use wildgate_audit::AuditReport;
 use wildgate_control::control_client::FAILURE_LOGS_PATH;
 use wildgate_control::timeline::{Outage, OutageCause, Sample};
 use wildgate_control::{DataDir, LaunchedNetwork, NetworkSnapshot, NetworkState, NodeState, Role, Timeline};
+use wildgate_directory::data_dir::{remove_empty_directory, remove_file, replace_contents};
 use wildgate_findings::{FindingList, FindingName};
-use wildgate_node::data_dir::{remove_empty_directory, remove_file, replace_contents};
 use wildgate_report::{
     Check, CheckKind, FailedTest, FailureLevel, Interruption, RunInput, RunReport, Verdict,
 };

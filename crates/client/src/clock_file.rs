@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustix::time::{ClockId, clock_gettime};
-use wildgate_node::boot_id::get_boot_id;
-use wildgate_node::data_dir::sync_parent_directories;
+use wildgate_directory::boot_id::get_boot_id;
+use wildgate_directory::data_dir::sync_parent_directories;
 use wildgate_producer::CommitTime;
 use wildgate_types::{Digest, Height, ProducerClock, encode_value, hash_parts};
 

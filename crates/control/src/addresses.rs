@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use wildgate_node::data_dir::FORMAT_VERSION;
+use wildgate_directives::NodeAddresses;
+use wildgate_directory::data_dir::FORMAT_VERSION;
+use wildgate_node::HttpAccess;
 use wildgate_node::process_limits::count_free_descriptors;
-use wildgate_node::{HttpAccess, NodeAddresses};
 use wildgate_types::{Digest, Peer, hash_parts};
 
 use crate::descriptor::{MachineDescriptor, NetworkDescriptor, NodeDescriptor, format_dashboard_url};

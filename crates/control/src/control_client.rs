@@ -13,9 +13,11 @@ use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use wildgate_api::{FORCED_DRAWS_PATH, ForcedDrawReceipt, ROUNDS_PATH, RoundReceipt};
+use wildgate_directives::resolve_host;
+use wildgate_directory::ConfirmedBlock;
+use wildgate_directory::data_dir::KeyFile;
 use wildgate_findings::FindingList;
-use wildgate_node::data_dir::KeyFile;
-use wildgate_node::{ConfirmedBlock, INSTANCE_HEADER, build_http_client, resolve_host};
+use wildgate_node::{INSTANCE_HEADER, build_http_client};
 
 use crate::descriptor::NetworkDescriptor;
 use crate::fault::{Fault, FaultChange, FaultId};

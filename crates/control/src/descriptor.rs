@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use wildgate_node::data_dir::{DataDir, is_present, read_versioned_json};
-use wildgate_node::{AddressBook, NodeAddresses};
+use wildgate_directives::{AddressBook, NodeAddresses};
+use wildgate_directory::data_dir::{DataDir, is_present, read_versioned_json};
 use wildgate_types::{Behavior, Digest, Peer};
 
 use crate::addresses::derive_instance_id;

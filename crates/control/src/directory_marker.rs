@@ -10,7 +10,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use wildgate_node::data_dir::{
+use wildgate_directory::data_dir::{
     DataDir, PRIVATE_FILE_MODE, ignore_not_found, list_directory, recreate_file, remove_file,
 };
 

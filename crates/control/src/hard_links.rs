@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use wildgate_node::data_dir::{DataDir, ignore_not_found, list_directory, replace_contents};
+use wildgate_directory::data_dir::{DataDir, ignore_not_found, list_directory, replace_contents};
 
 use crate::lock::DirectoryLock;
 use crate::scenario::Scenario;

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use wildgate_node::ConfirmedBlock;
-use wildgate_node::data_dir::{
+use wildgate_directory::ConfirmedBlock;
+use wildgate_directory::data_dir::{
     DataDir, OWNER_FILE_NAME, read_json_up_to_version, remove_file, write_json_durably,
 };
-use wildgate_node::receipt_file::RECEIPT_FILE_NAME;
+use wildgate_directory::receipt_file::RECEIPT_FILE_NAME;
 use wildgate_types::Peer;
 
 use crate::directory_marker::DirectoryMarker;

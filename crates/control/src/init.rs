@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use wildgate_node::data_dir::{DataDir, write_json_durably};
+use wildgate_directory::data_dir::{DataDir, write_json_durably};
 use wildgate_types::Digest;
 use wildgate_types::limits::MAX_VALIDATOR_COUNT;
 

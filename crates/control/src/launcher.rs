@@ -17,8 +17,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
+use wildgate_directory::data_dir::{DataDir, describe_exit};
 use wildgate_findings::FindingList;
-use wildgate_node::data_dir::{DataDir, describe_exit};
 use wildgate_node::node_process::encode_line;
 
 use crate::Timeline;

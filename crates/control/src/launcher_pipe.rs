@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tokio::io::{AsyncBufReadExt, BufReader, Lines};
 use tokio::net::unix::pipe;
+use wildgate_directory::working_directory::expand_working_directory;
 use wildgate_node::node_process::encode_line;
-use wildgate_node::working_directory::expand_working_directory;
 
 use crate::launcher::{LaunchRequest, LaunchResponse, LaunchResult, LauncherMessage};
 use crate::signals::SIGNAL_GRACE_PERIOD;

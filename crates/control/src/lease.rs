@@ -16,10 +16,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustix::fs::FsWord;
-use wildgate_node::boot_id::get_boot_id;
-use wildgate_node::data_dir::{DataDir, PRIVATE_FILE_MODE, ignore_not_found, remove_file};
+use wildgate_directory::boot_id::get_boot_id;
+use wildgate_directory::data_dir::{DataDir, PRIVATE_FILE_MODE, ignore_not_found, remove_file};
+use wildgate_directory::working_directory::expand_working_directory;
 use wildgate_node::reserve_descriptor_table;
-use wildgate_node::working_directory::expand_working_directory;
 use wildgate_types::{ByteArray, hash_parts};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(250);

@@ -41,7 +41,7 @@ pub mod temporary_dir;
 pub mod timeline;
 mod verdict;
 
-use wildgate_node::role;
+use wildgate_directory::role;
 
 pub use access::AccessOptions;
 pub use control_client::ControlClient;
@@ -60,6 +60,6 @@ pub use signals::{StopSignal, StopSignals, signal_process_and_group};
 pub use state::{NetworkState, NodeState, ProcessState};
 pub use timeline::{Sample, Timeline};
 pub use verdict::{LateDraw, Verdict};
-pub use wildgate_node::ConfirmedBlock;
-pub use wildgate_node::data_dir::{DataDir, KeyFile};
-pub use wildgate_node::role::Role;
+pub use wildgate_directory::ConfirmedBlock;
+pub use wildgate_directory::data_dir::{DataDir, KeyFile};
+pub use wildgate_directory::role::Role;

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::process::{FlockType, Pid, Signal, fcntl_getlk, kill_process};
-use wildgate_node::data_dir::{
+use wildgate_directory::data_dir::{
     DataDir, PRIVATE_FILE_MODE, ignore_not_found, read_versioned_json, recreate_file, remove_file,
 };
 

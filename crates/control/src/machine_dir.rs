@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
-use wildgate_node::data_dir::{DataDir, is_present};
+use wildgate_directory::data_dir::{DataDir, is_present};
 
 use crate::descriptor::NetworkDescriptor;
 

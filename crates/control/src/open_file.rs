@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use wildgate_node::data_dir::ignore_not_found;
+use wildgate_directory::data_dir::ignore_not_found;
 
 pub(crate) struct OpenFile {
     /// While it is open, no other file gets its inode number.

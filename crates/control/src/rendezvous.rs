@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use wildgate_node::data_dir::{DataDir, is_present, read_versioned_json};
+use wildgate_directory::data_dir::{DataDir, is_present, read_versioned_json};
 
 use crate::access::parse_host;
 use crate::input::parse_duration;

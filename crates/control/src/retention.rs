@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use wildgate_node::data_dir::{
+use wildgate_directory::data_dir::{
     DataDir, PRIVATE_DIRECTORY_MODE, create_directories, fsync_paths, ignore_not_found, is_present,
     list_directory, read_versioned_json, remove_file, write_json_durably,
 };

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use wildgate_node::data_dir::{
+use wildgate_directory::data_dir::{
     DataDir, FORMAT_VERSION, KeyFile, is_present, read_versioned_json, remove_directory,
     remove_empty_directory, write_json, write_json_durably,
 };

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use wildgate_node::data_dir::{
+use wildgate_directory::data_dir::{
     DataDir, KeyFile, PRIVATE_DIRECTORY_MODE, create_directories, remove_directory, write_json,
 };
 use wildgate_types::{Genesis, OperatorIndex, Peer, Tuning};

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use wildgate_node::{ConfirmedBlock, NodeReport};
+use wildgate_directory::ConfirmedBlock;
+use wildgate_node::NodeReport;
 use wildgate_types::{Behavior, Digest, Height, Tuning, ValidatorIndex, View};
 
 use crate::DiskUsage;

@@ -11,7 +11,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use wildgate_node::data_dir::{
+use wildgate_directory::data_dir::{
     DataDir, PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, ignore_not_found, recreate_file,
 };
 

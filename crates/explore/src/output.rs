@@ -25,11 +25,11 @@ fn remove_earlier_failures(directory: &Path) -> Result<()> {
             .unwrap_or_default();
     for number in 1..=list["failures"].as_array().map_or(0, Vec::len) {
         let run_directory = directory.join(format!("failure-{number}"));
-        wildgate_node::data_dir::remove_file(&run_directory.with_extension("toml"))?;
+        wildgate_directory::data_dir::remove_file(&run_directory.with_extension("toml"))?;
         RUN_FILE_NAMES
             .iter()
-            .try_for_each(|name| wildgate_node::data_dir::remove_file(&run_directory.join(name)))?;
-        wildgate_node::data_dir::remove_empty_directory(&run_directory)?;
+            .try_for_each(|name| wildgate_directory::data_dir::remove_file(&run_directory.join(name)))?;
+        wildgate_directory::data_dir::remove_empty_directory(&run_directory)?;
     }
     Ok(())
 }

@@ -6,7 +6,8 @@ use tokio::sync::watch;
 use wildgate_checkpoint::{
     HistoryFetcher, JoinState, RestoredChain, compute_floors, fetch_checkpoint, measure_extent,
 };
-use wildgate_node::{NodeConfig, NodeFaults};
+use wildgate_directives::NodeFaults;
+use wildgate_node::NodeConfig;
 use wildgate_storage::LogReader;
 use wildgate_transport::{Transport, TransportEvent};
 use wildgate_types::{Committee, Message, Retention};

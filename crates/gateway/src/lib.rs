@@ -58,8 +58,8 @@ use tokio::task::JoinSet;
 use wildgate_checkpoint::{HistoryFetcher, Maintenance, RestoredChain};
 use wildgate_client::{ChainEvent, ChainObserver, Client, ClientConfig, ClockFile};
 use wildgate_consensus::{Checkpoint, LightClient};
+use wildgate_directory::receipt_file::{RECEIPT_FILE_NAME, ReceiptFile};
 use wildgate_http::{WaitingRequest, WriteRoute, serve_with_writes};
-use wildgate_node::receipt_file::{RECEIPT_FILE_NAME, ReceiptFile};
 use wildgate_node::{
     AppRecorder, BLOCKING_THREAD_KEEP_ALIVE, HttpAccess, NodeConfig, NodeContext, NodeReport,
     build_http_client, start_blocking_thread,
@@ -230,7 +230,7 @@ fn start_gateway(
         recorder,
         ReceiptFile::open(&data_dir)?,
     )?;
-    let clock_path = data_dir.join(wildgate_node::data_dir::CLOCK_FILE_NAME);
+    let clock_path = data_dir.join(wildgate_directory::data_dir::CLOCK_FILE_NAME);
     let clock_file = ClockFile::open(&clock_path, committee.get_network_id())
         .with_context(|| format!("cannot open {}", clock_path.display()))?;
     let client_config = ClientConfig { producer, keys, addresses, tuning };

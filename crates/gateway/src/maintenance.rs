@@ -8,7 +8,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use wildgate_client::{ProducerPhase, WriteError};
-use wildgate_node::ConfirmedBlock;
+use wildgate_directory::ConfirmedBlock;
 use wildgate_node::node_process::StorageDamage;
 use wildgate_server::{Readiness, Store};
 use wildgate_types::{CommitProof, Height, History};
@@ -109,7 +109,7 @@ pub(crate) async fn publish_confirmations(
 ) -> anyhow::Result<()> {
     // Until the fence extends the stored log, that may be from a copy of the network.
     gateway.client.watch_status().wait_for(|status| status.phase != ProducerPhase::Fencing).await?;
-    if let Err(error) = wildgate_node::receipt_file::record_boot(&data_dir) {
+    if let Err(error) = wildgate_directory::receipt_file::record_boot(&data_dir) {
         tracing::warn!("{error:#}");
     }
     let mut commits = gateway.chain_index.watch_commits();

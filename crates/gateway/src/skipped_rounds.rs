@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use wildgate_beacon::DrandRound;
-use wildgate_node::NodeAddresses;
+use wildgate_directives::NodeAddresses;
 use wildgate_types::{BlsSignature, Committee, Round};
 
 /// Each fetch costs every operator a signature and a pairing check.

@@ -15,8 +15,8 @@ use wildgate_api::{
 };
 use wildgate_beacon::MAX_DRAW_COUNT;
 use wildgate_client::{MAX_PENDING_OUTCOME_BYTES, SharedReceipt, WriteError};
+use wildgate_directives::RECEIPT_TIMEOUT;
 use wildgate_http::require_control_token;
-use wildgate_node::RECEIPT_TIMEOUT;
 use wildgate_payload::MAX_KEY_BYTES;
 use wildgate_types::{ForcedOutcome, Height};
 

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
+use wildgate_directives::{BEACON_USE_COUNTER, FaultId, RequestFault, format_request_counter};
 use wildgate_trace::Event;
 
 use crate::tracer::record_event;
-use crate::{BEACON_USE_COUNTER, FaultId, RequestFault, format_request_counter};
 
 /// How long the reports keep the count of an ended fault. Nodes report, and machines exchange reports, once a second.
 const ENDED_FAULT_RETENTION: Duration = Duration::from_secs(5);
@@ -83,7 +83,7 @@ impl AppRecorder {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::RequestAction;
+    use wildgate_directives::RequestAction;
 
     #[test]
     fn count_of_a_fault_is_removed_only_some_time_after_its_end() {

@@ -4,9 +4,8 @@ use std::net::SocketAddr;
 
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::redirect;
+use wildgate_directives::resolve_host;
 use wildgate_trace::INTERNAL_USER_AGENT;
-
-use crate::resolve_host;
 
 /// Keeps the result of a lookup that outlasts a request's timeout, so that the next request succeeds.
 struct HostResolver;

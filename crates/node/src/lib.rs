@@ -4,43 +4,30 @@
 
 pub mod allocator;
 mod app_recorder;
-pub mod boot_id;
-pub mod data_dir;
 pub mod directive_barrier;
-pub mod disk_space;
 pub mod heap;
-mod host_resolver;
 mod housekeeping;
 mod http_client;
 pub mod node_process;
-pub mod owner_file;
-pub mod ownership;
 mod priority;
 pub mod process_limits;
 pub mod progress;
-pub mod receipt_file;
-mod request_fault;
-pub mod role;
-pub mod shared_counters;
 pub mod timing_log;
 pub mod trace_buffer;
 pub mod tracer;
 mod wall_clock;
-pub mod working_directory;
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use wildgate_types::{
-    Committee, Digest, Height, Hostility, NodeKeys, OperatorIndex, Peer, Tuning, ValidatorIndex, View,
-};
+use wildgate_directives::{APP_COUNTER_PREFIX, AddressBook, NodeFaults};
+use wildgate_directory::ConfirmedBlock;
+use wildgate_types::{Committee, Height, NodeKeys, Peer, Tuning, ValidatorIndex, View};
 
-pub use host_resolver::resolve_host;
 pub use housekeeping::{HOUSEKEEPING_INTERVAL, wait_for_housekeeping};
 pub use http_client::build_http_client;
 pub use node_process::{NODE_COMMAND, run_node};
@@ -53,11 +40,6 @@ pub use process_limits::{
 };
 
 pub use crate::app_recorder::AppRecorder;
-pub use crate::request_fault::{
-    APP_COUNTER_PREFIX, BEACON_USE_COUNTER, DrawCommit, ExpiryMode, FaultId, LossMode, MAX_LOOP_DURATION,
-    RECEIPT_TIMEOUT, ROUND_SELECTION_PATH, RequestAction, RequestFault, RequestFilter, RequestLimit,
-    RoundSelection, TruncationTarget, format_request_counter,
-};
 pub use crate::wall_clock::{get_confirmed_time_ms, get_unix_time_ms};
 
 /// An `async fn` is compiled in the crate that polls it, which would be the binary's, after all others. A boxed one is
@@ -101,23 +83,6 @@ pub struct NodeConfig {
     pub gateway_count: u16,
 }
 
-/// `host:port` addresses, by node index.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AddressBook {
-    /// That of `network.json`. A handshake fails between two instances, such as a network and its restored snapshot.
-    pub instance_id: String,
-    pub validators: Vec<NodeAddresses>,
-    pub operators: Vec<NodeAddresses>,
-    /// Of a machine's supervisor, with the scheme.
-    pub control_url: String,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NodeAddresses {
-    pub peer: String,
-    pub http: String,
-}
-
 /// Names the instance that a client expects. A server of another instance answers 421.
 pub const INSTANCE_HEADER: &str = "wildgate-instance";
 
@@ -149,78 +114,6 @@ impl Default for HttpAccess {
             max_connection_count: 25_000,
         }
     }
-}
-
-/// The combined effect on one node of all faults in force. The default is no fault.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct NodeFaults {
-    pub hostility: Hostility,
-    /// Whether the validator has ever had a behavior, and so may have signed votes that its log lacks.
-    pub has_been_hostile: bool,
-    /// The confirmed height at the end of the validator's last fault. It verifies and reports that commit at once.
-    pub catch_up_height: Height,
-    pub links: LinkFaults,
-    pub beacon: BeaconFaults,
-    pub requests: Vec<RequestFault>,
-    /// Where each gateway runs now, for a gateway that is not the only one. An adoption changes it.
-    pub gateway_urls: Vec<String>,
-    /// Nodes do not store it, so it must never decrease.
-    pub retention: wildgate_types::Retention,
-    /// Only for a gateway. Ascending.
-    pub kept_draws: Vec<wildgate_types::KeptDraw>,
-}
-
-/// Applies to what the node sends. A two-way partition is set on both sides.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LinkFaults {
-    /// Messages to these validators are dropped.
-    pub blocked_validators: Vec<ValidatorIndex>,
-    pub delay: Option<Delay>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Delay {
-    pub delay: Duration,
-    /// The upper bound of a uniformly distributed addition to `delay`.
-    pub jitter: Duration,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct BeaconFaults {
-    pub stall: Option<BeaconStall>,
-    pub delay: Option<Delay>,
-    /// The clock errors of overlapping faults add up.
-    pub drifts: Vec<ClockDrift>,
-    pub equivocation: Option<BeaconEquivocation>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BeaconStall {
-    /// Whether the rounds that fell due during the stall are published when it ends.
-    pub release_backlog: bool,
-}
-
-/// The operator publishes `offset_ms + drift_ms_per_s * (seconds since start_unix_ms)` late.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ClockDrift {
-    pub offset_ms: i64,
-    pub drift_ms_per_s: f64,
-    pub start_unix_ms: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BeaconEquivocation {
-    /// The operators that sign the same false values as this one; empty if it acts alone.
-    pub colluders: Vec<OperatorIndex>,
-}
-
-/// A block whose commit a gateway has verified, and so may have confirmed to a client.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ConfirmedBlock {
-    pub height: Height,
-    pub hash: Digest,
-    /// The records up to and including this block.
-    pub record_count: u64,
 }
 
 /// A node's truthful account of itself for the supervisor; hostile behaviors do not alter it.

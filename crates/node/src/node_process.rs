@@ -26,17 +26,19 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
+use wildgate_directives::NodeFaults;
+use wildgate_directory::ConfirmedBlock;
+use wildgate_directory::data_dir::DataDir;
+use wildgate_directory::working_directory::{enter_directory, expand_working_directory};
 use wildgate_types::{Committee, Peer};
 
 use crate::app_recorder::AppCounters;
-use crate::data_dir::DataDir;
 use crate::heap::HeapTrimmer;
 use crate::priority::disable_wakeup_preemption;
 use crate::process_limits::{CLIENT_DESCRIPTOR_COUNT, describe_thread_failure, reserve_descriptor_table};
 use crate::progress::{set_progress_socket, stop_progress_reports};
 use crate::tracer::{TraceConfig, start_tracer};
-use crate::working_directory::{enter_directory, expand_working_directory};
-use crate::{AppRecorder, ConfirmedBlock, NodeConfig, NodeContext, NodeFaults, NodeReport};
+use crate::{AppRecorder, NodeConfig, NodeContext, NodeReport};
 
 /// The hidden subcommand that calls `run_node`.
 pub const NODE_COMMAND: &str = "node";
@@ -159,7 +161,7 @@ fn report_failure(mut socket: &UnixStream, create_event: fn(String) -> NodeEvent
 /// Runs `run_role` for the node that the supervisor describes, until it returns.
 pub async fn run_node(run_role: impl AsyncFnOnce(NodeContext) -> Result<()>) -> Result<()> {
     // First, because a change of the user id clears the parent death signal.
-    crate::ownership::restore_network_owner()?;
+    wildgate_directory::ownership::restore_network_owner()?;
     // This also kills a paused node. If the supervisor died earlier, the socket is already closed.
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))
         .context("prctl(PR_SET_PDEATHSIG) failed")?;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wildgate_node::ClockDrift;
+use wildgate_directives::ClockDrift;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Now {

@@ -1,6 +1,6 @@
 //! The `beacon_equivocation` fault: who receives which value.
 
-use wildgate_node::BeaconEquivocation;
+use wildgate_directives::BeaconEquivocation;
 use wildgate_types::{BlsSignature, OperatorIndex, Peer, Round};
 
 use crate::{OperatorSigner, Recipient};

@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::Result;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use wildgate_node::data_dir::{read_json_up_to_version, remove_file};
+use wildgate_directory::data_dir::{read_json_up_to_version, remove_file};
 use wildgate_types::{Digest, ProducerClock, Round, RoundRange};
 
 use crate::LogEntry;

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use wildgate_node::boot_id::get_boot_id;
-use wildgate_node::data_dir::{ignore_not_found, replace_contents, sync_parent_directories};
+use wildgate_directory::boot_id::get_boot_id;
+use wildgate_directory::data_dir::{ignore_not_found, replace_contents, sync_parent_directories};
 use wildgate_types::Digest;
 
 use crate::legacy_files::{import_legacy_files, remove_legacy_files};

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use wildgate_beacon::RoundPolicy;
-use wildgate_node::{BeaconFaults, DrawCommit, RequestAction, RequestFault};
+use wildgate_directives::{BeaconFaults, DrawCommit, RequestAction, RequestFault};
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{BeaconMode, CommittedSegment, Committee, Message, OperatorIndex, Peer, Round};
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use wildgate_beacon::{RandomStream, RoundPolicy, RoundSchedule};
-use wildgate_node::Delay;
+use wildgate_directives::Delay;
 use wildgate_types::{OperatorIndex, Peer, Round, encode_value, hash_parts};
 
 use crate::selected_rounds::SelectedRounds;

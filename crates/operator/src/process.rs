@@ -10,10 +10,11 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
+use wildgate_directives::{DrawCommit, NodeFaults, RequestFault};
 use wildgate_http::serve_http;
 use wildgate_node::{
-    DrawCommit, NodeContext, NodeFaults, NodeReport, RequestFault, ThreadPriority, get_confirmed_time_ms,
-    lower_thread_priority, start_blocking_thread,
+    NodeContext, NodeReport, ThreadPriority, get_confirmed_time_ms, lower_thread_priority,
+    start_blocking_thread,
 };
 use wildgate_server::{RoundSource, build_drand_router, trace_app_reads};
 use wildgate_transport::{EventReceiver, Transport, TransportEvent};

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use wildgate_node::{FaultId, RequestAction, RequestFault};
+use wildgate_directives::{FaultId, RequestAction, RequestFault};
 use wildgate_types::Round;
 
 /// Further rounds of either kind are published as usual.

@@ -7,8 +7,8 @@ use axum::routing::post;
 use axum::{Json, Router};
 use tokio::sync::watch;
 use wildgate_api::Problem;
+use wildgate_directives::{DrawCommit, NodeFaults, ROUND_SELECTION_PATH, RequestFault, RoundSelection};
 use wildgate_http::require_control_token;
-use wildgate_node::{DrawCommit, NodeFaults, ROUND_SELECTION_PATH, RequestFault, RoundSelection};
 use wildgate_types::Round;
 
 /// The gateway may learn of a fault before this operator does.

@@ -106,7 +106,7 @@ pub async fn join_network(options: JoinOptions, data_dir: &Path, print_notice: f
 async fn connect_stream(
     RendezvousAddress { host, port }: &RendezvousAddress,
 ) -> io::Result<(TcpStream, IpAddr)> {
-    let addresses = wildgate_node::resolve_host(host).await?;
+    let addresses = wildgate_directives::resolve_host(host).await?;
     let addresses = Vec::from_iter(addresses.into_iter().map(|address| (address, *port).into()));
     let stream =
         timeout(CONNECT_TIMEOUT, TcpStream::connect::<&[std::net::SocketAddr]>(&addresses)).await??;

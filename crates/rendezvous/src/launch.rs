@@ -23,7 +23,7 @@ use wildgate_control::temporary_dir::TemporaryDataDir;
 use wildgate_control::{
     ControlClient, DataDir, NetworkDescriptor, NetworkState, ProcessState, Role, StopSignals,
 };
-use wildgate_node::data_dir::{
+use wildgate_directory::data_dir::{
     FORMAT_VERSION, open_log, remove_directory, remove_file, write_json, write_json_durably,
 };
 use wildgate_types::ByteArray;

@@ -11,7 +11,7 @@ use wildgate_control::NetworkDescriptor;
 use wildgate_control::addresses::derive_instance_id;
 use wildgate_control::lock::wait_for_killed_processes;
 use wildgate_control::settings::Settings;
-use wildgate_node::data_dir::{
+use wildgate_directory::data_dir::{
     DataDir, FORMAT_VERSION, PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directories, is_present,
     list_directory, read_versioned_json, remove_directory, remove_empty_directory, remove_file,
     write_json_durably,
@@ -159,7 +159,7 @@ impl MachineDirectory {
     pub fn close_file(&mut self) -> Result<()> {
         let Some((relative_path, file)) = self.open_file.take() else { return Ok(()) };
         let path = self.data_dir.get_path().join(relative_path);
-        (file.sync_all().and_then(|()| wildgate_node::data_dir::sync_parent_directories(&path)))
+        (file.sync_all().and_then(|()| wildgate_directory::data_dir::sync_parent_directories(&path)))
             .with_context(|| format!("cannot write {}", path.display()))
     }
 

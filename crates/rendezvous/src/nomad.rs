@@ -58,7 +58,7 @@ impl NomadJob {
     /// This machine's address on the route to the cluster. No packet is sent.
     pub async fn find_local_address(&self) -> Result<IpAddr> {
         let host = self.url.host_str().expect("an HTTP URL has a host");
-        let addresses = wildgate_node::resolve_host(host).await?;
+        let addresses = wildgate_directives::resolve_host(host).await?;
         let find_address = |address: &IpAddr| {
             let socket = UdpSocket::bind(if address.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" }).ok()?;
             socket.connect((*address, self.url.port_or_known_default()?)).ok()?;

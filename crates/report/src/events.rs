@@ -227,7 +227,7 @@ pub(crate) fn list_events(history: &RunHistory, now_ms: u64) -> Vec<TimelineEven
 #[cfg(test)]
 mod tests {
     use wildgate_control::{Effect, Timeline};
-    use wildgate_node::RequestAction;
+    use wildgate_directives::RequestAction;
 
     use super::*;
     use crate::fixtures::{create_fault, create_request_fault, create_timeline};

@@ -7,7 +7,8 @@ use wildgate_control::timeline::Sample;
 use wildgate_control::{
     Effect, Fault, FaultRecord, NetworkState, NodeState, ProcessState, Role, Selector, Timeline,
 };
-use wildgate_node::{NodeReport, RequestAction};
+use wildgate_directives::RequestAction;
+use wildgate_node::NodeReport;
 use wildgate_types::Tuning;
 
 fn create_nodes(role: Role, count: u16) -> Vec<NodeState> {

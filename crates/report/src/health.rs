@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 use wildgate_control::timeline::OutageCause;
 use wildgate_control::{Effect, FaultRecord, NetworkState, Timeline};
-use wildgate_node::{RequestAction, RequestFilter, RequestLimit};
+use wildgate_directives::{RequestAction, RequestFilter, RequestLimit};
 
 use crate::Verdict;
 use crate::events::describe_outage;

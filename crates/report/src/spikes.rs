@@ -74,7 +74,7 @@ mod tests {
 
     use wildgate_control::Effect;
     use wildgate_control::timeline::LeaderTurn;
-    use wildgate_node::{LossMode, RequestAction};
+    use wildgate_directives::{LossMode, RequestAction};
     use wildgate_types::Behavior;
 
     use super::*;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use wildgate_node::{BeaconEquivocation, BeaconFaults, BeaconStall, ClockDrift};
+use wildgate_directives::{BeaconEquivocation, BeaconFaults, BeaconStall, ClockDrift};
 use wildgate_operator::OperatorSigner;
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{

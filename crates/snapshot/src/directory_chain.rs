@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use wildgate_control::history::MachineHistory;
 use wildgate_control::retention::RetentionIndex;
 use wildgate_control::{ConfirmedBlock, NetworkDescriptor};
-use wildgate_node::data_dir::DataDir;
+use wildgate_directory::data_dir::DataDir;
 use wildgate_payload::restore_payload;
 use wildgate_types::{Blob, Block, BlockData, CommitProof, Height, History, Peer, QuorumCertificate};
 

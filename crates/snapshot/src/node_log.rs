@@ -3,8 +3,8 @@
 use std::io::ErrorKind;
 
 use anyhow::{Result, bail};
-use wildgate_node::data_dir::DataDir;
-use wildgate_node::role::Role;
+use wildgate_directory::data_dir::DataDir;
+use wildgate_directory::role::Role;
 use wildgate_storage::{LogReader, StorageError};
 use wildgate_types::{Block, Committee, Digest, Height, History, Peer, QuorumCertificate};
 

@@ -5,8 +5,8 @@ use rayon::prelude::*;
 use wildgate_control::history::MachineHistory;
 use wildgate_control::retention::RetentionIndex;
 use wildgate_control::{ConfirmedBlock, Scenario};
-use wildgate_node::data_dir::DataDir;
-use wildgate_node::receipt_file::read_receipt_blocks;
+use wildgate_directory::data_dir::DataDir;
+use wildgate_directory::receipt_file::read_receipt_blocks;
 use wildgate_storage::{LOG_FILE_NAME, LogChain};
 use wildgate_types::{Committee, Height, History, Peer, Recovery};
 

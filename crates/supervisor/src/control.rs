@@ -19,9 +19,9 @@ use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::history::CONFIRMATIONS_PATH;
 use wildgate_control::snapshot::{NODE_FILES_PATH, read_node_files};
 use wildgate_control::{NetworkState, Timeline};
-use wildgate_node::role::Role;
-use wildgate_node::shared_counters::COUNTERS_PATH;
-use wildgate_node::working_directory::expand_working_directory;
+use wildgate_directives::shared_counters::COUNTERS_PATH;
+use wildgate_directory::role::Role;
+use wildgate_directory::working_directory::expand_working_directory;
 
 use crate::attribution::{list_faults, report_test};
 use crate::audit_lease::create_audit_lease_routes;

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use wildgate_control::DiskUsage;
-use wildgate_node::disk_space::{measure_directory, read_free_bytes};
-use wildgate_node::role::Role;
+use wildgate_directory::disk_space::{measure_directory, read_free_bytes};
+use wildgate_directory::role::Role;
 use wildgate_node::run_at_low_priority;
 
 use crate::Supervisor;

@@ -10,7 +10,7 @@ use serde_json::Value;
 use wildgate_api::Problem;
 use wildgate_control::fault::{Fault, FaultChange, FaultFields, FaultId, FaultRecord};
 use wildgate_control::{ProcessState, translate_type_names};
-use wildgate_node::shared_counters::{CounterProposal, CounterResponse};
+use wildgate_directives::shared_counters::{CounterProposal, CounterResponse};
 
 use crate::Supervisor;
 use crate::control::{SupervisorExtractor, create_problem, create_server_problem};

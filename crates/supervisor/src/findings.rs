@@ -10,10 +10,10 @@ use axum::http::StatusCode;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
 use wildgate_api::Problem;
-use wildgate_findings::FindingList;
-use wildgate_node::data_dir::{
+use wildgate_directory::data_dir::{
     READABLE_DIRECTORY_MODE, READABLE_FILE_MODE, create_directories, recreate_file, remove_directory,
 };
+use wildgate_findings::FindingList;
 use wildgate_trace::Event;
 
 use crate::Supervisor;

@@ -15,9 +15,9 @@ use wildgate_api::Problem;
 use wildgate_control::fault::Disk;
 use wildgate_control::plan::Adoption;
 use wildgate_control::state::ProcessState;
+use wildgate_directory::data_dir::{KeyFile, write_json_durably};
+use wildgate_directory::role::Role;
 use wildgate_node::SUPERSESSION_COUNTER;
-use wildgate_node::data_dir::{KeyFile, write_json_durably};
-use wildgate_node::role::Role;
 
 use crate::Supervisor;
 use crate::control::{SupervisorExtractor, create_server_problem};

@@ -23,13 +23,13 @@ use wildgate_control::settings::Settings;
 use wildgate_control::signals::StopSignals;
 use wildgate_control::snapshot::{RestoreSummary, remove_interrupted_restore};
 use wildgate_control::temporary_dir::TemporaryDataDir;
-use wildgate_node::data_dir::{
+use wildgate_directory::data_dir::{
     DataDir, KeyFile, ignore_not_found, is_present, open_log, remove_directory, remove_empty_directory,
     remove_file, write_json_durably,
 };
-use wildgate_node::ownership::switch_to_network_owner;
+use wildgate_directory::ownership::switch_to_network_owner;
+use wildgate_directory::role::Role;
 use wildgate_node::process_limits::{check_descriptor_limit, pin_to_cores};
-use wildgate_node::role::Role;
 use wildgate_snapshot::restore_network;
 use wildgate_types::Peer;
 

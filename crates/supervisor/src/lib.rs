@@ -52,7 +52,7 @@ use wildgate_control::fault::{FaultId, FaultRecord};
 use wildgate_control::history::MachineHistory;
 use wildgate_control::plan::{FaultPlan, PersistentFaultState};
 use wildgate_control::settings::Settings;
-use wildgate_node::data_dir::DataDir;
+use wildgate_directory::data_dir::DataDir;
 use wildgate_types::{Peer, Tuning};
 
 struct Supervisor {

@@ -8,8 +8,8 @@ use wildgate_control::history::MachineHistory;
 use wildgate_control::plan::PersistentFaultState;
 use wildgate_control::settings::Settings;
 use wildgate_control::state::ProcessState;
-use wildgate_node::data_dir::DataDir;
-use wildgate_node::role::Role;
+use wildgate_directory::data_dir::DataDir;
+use wildgate_directory::role::Role;
 use wildgate_types::Peer;
 
 use crate::{State, Supervisor};

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use wildgate_node::data_dir::{is_present, list_directory};
+use wildgate_directory::data_dir::{is_present, list_directory};
 
 /// Gives the files of the nodes in `role_dir` a second that no earlier copy of them has. Call it after their processes
 /// have ended. `role_dir` itself keeps that time for the next call, which may come within the same second.

@@ -17,18 +17,18 @@ use wildgate_control::fault::Disk;
 use wildgate_control::lock::DirectoryLock;
 use wildgate_control::signals::signal_process_and_group;
 use wildgate_control::state::ProcessState;
-use wildgate_node::data_dir::{
+use wildgate_directives::{AddressBook, NodeFaults};
+use wildgate_directory::ConfirmedBlock;
+use wildgate_directory::data_dir::{
     DataDir, PRIVATE_DIRECTORY_MODE, create_directories, describe_exit, ignore_not_found, open_log,
     remove_directory,
 };
+use wildgate_directory::ownership::execute_as_root;
+use wildgate_directory::role::Role;
+use wildgate_directory::working_directory::expand_working_directory;
 use wildgate_node::heap::{TUNABLES_VARIABLE, build_heap_tunables};
 use wildgate_node::node_process::{Channel, NODE_COMMAND, NodeEvent, NodeLaunch, send_descriptors};
-use wildgate_node::ownership::execute_as_root;
-use wildgate_node::role::Role;
-use wildgate_node::working_directory::expand_working_directory;
-use wildgate_node::{
-    AddressBook, ConfirmedBlock, NodeConfig, NodeFaults, NodeReport, STATE_LOSS_COUNTER, run_at_low_priority,
-};
+use wildgate_node::{NodeConfig, NodeReport, STATE_LOSS_COUNTER, run_at_low_priority};
 use wildgate_types::{Height, NodeKeys, Peer};
 
 use crate::gateway_files::prepare_start;

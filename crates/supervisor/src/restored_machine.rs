@@ -11,8 +11,8 @@ use anyhow::{Result, bail};
 use futures::future::try_join_all;
 use wildgate_control::ConfirmedBlock;
 use wildgate_control::history::CONFIRMATIONS_PATH;
-use wildgate_node::receipt_file::read_receipt_blocks;
-use wildgate_node::role::Role;
+use wildgate_directory::receipt_file::read_receipt_blocks;
+use wildgate_directory::role::Role;
 use wildgate_snapshot::find_missing_confirmation;
 
 use crate::Supervisor;

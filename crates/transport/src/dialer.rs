@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
-use wildgate_node::{AddressBook, resolve_host};
+use wildgate_directives::{AddressBook, resolve_host};
 use wildgate_types::{Peer, ValidatorIndex};
 
 use crate::connection::configure_socket;

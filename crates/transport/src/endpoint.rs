@@ -6,7 +6,7 @@ use std::time::Instant;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio_util::sync::CancellationToken;
-use wildgate_node::NodeFaults;
+use wildgate_directives::NodeFaults;
 
 use crate::dial_window::DialWindow;
 use crate::error::ConnectionError;

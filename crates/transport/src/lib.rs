@@ -50,7 +50,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
-use wildgate_node::{AddressBook, NodeFaults};
+use wildgate_directives::{AddressBook, NodeFaults};
 use wildgate_types::{Committee, Message, NodeKeys, Peer, ValidatorIndex};
 
 pub use crate::async_poller::AsyncPoller;

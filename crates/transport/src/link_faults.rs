@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use wildgate_node::{Delay, LinkFaults};
+use wildgate_directives::{Delay, LinkFaults};
 use wildgate_types::Peer;
 
 use crate::endpoint::Endpoint;

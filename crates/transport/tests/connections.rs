@@ -8,7 +8,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::timeout;
-use wildgate_node::{AddressBook, Delay, NodeAddresses, NodeFaults};
+use wildgate_directives::{AddressBook, Delay, NodeAddresses, NodeFaults};
 use wildgate_transport::{AsyncPoller, DialPriority, EventReceiver, Transport, TransportEvent};
 use wildgate_types::{
     ByteArray, Committee, Height, Message, NodeKeys, OperatorIndex, Parameters, Peer, ProducerId, Shard,

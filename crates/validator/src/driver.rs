@@ -14,12 +14,11 @@ use wildgate_adversary::Participant;
 use wildgate_consensus::{
     ChainState, Envelope, GroupCommit, Input, Now, Output, Phase, ReplicaConfig, Restored,
 };
+use wildgate_directives::NodeFaults;
 use wildgate_node::allocator::run_with_free_lists;
 use wildgate_node::heap::trim_heap;
 use wildgate_node::timing_log;
-use wildgate_node::{
-    NodeConfig, NodeFaults, ThreadPriority, get_unix_time_ms, run_at_low_priority, run_at_priority,
-};
+use wildgate_node::{NodeConfig, ThreadPriority, get_unix_time_ms, run_at_low_priority, run_at_priority};
 use wildgate_relay::RelayLayer;
 use wildgate_shards::{RequestQueue, ShardRequest};
 use wildgate_storage::{Log, LogReader};

@@ -35,9 +35,10 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, timeout_at};
 use wildgate_adversary::{BehaviorCounters, ResponseForger};
 use wildgate_checkpoint::{HistoryFetcher, Maintenance, fetch_checkpoint, measure_extent};
+use wildgate_directives::NodeFaults;
 use wildgate_node::node_process::StorageDamage;
 use wildgate_node::{
-    NodeConfig, NodeContext, NodeFaults, ThreadPriority, lower_thread_priority, start_blocking_thread,
+    NodeConfig, NodeContext, ThreadPriority, lower_thread_priority, start_blocking_thread,
     wait_for_housekeeping,
 };
 use wildgate_server::ChainIndex;

@@ -2,8 +2,10 @@
 
 use std::path::Path;
 
-use wildgate_node::data_dir::{FORMAT_VERSION, OWNER_FILE_NAME, read_versioned_json, write_json_durably};
-use wildgate_node::owner_file::OwnerFile;
+use wildgate_directory::data_dir::{
+    FORMAT_VERSION, OWNER_FILE_NAME, read_versioned_json, write_json_durably,
+};
+use wildgate_directory::owner_file::OwnerFile;
 use wildgate_node::progress::report_progress;
 use wildgate_storage::{LOG_FILE_NAME, Log, LogReader};
 use wildgate_types::{Block, BlockData, Committee, Height, History, Peer, ValidatorIndex};

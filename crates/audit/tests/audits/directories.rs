@@ -6,7 +6,7 @@ use std::path::Path;
 use wildgate_audit::{LateDraw, Promise, Verdict, audit_data_dir, audit_export};
 use wildgate_control::DataDir;
 use wildgate_control::history::MachineHistory;
-use wildgate_node::receipt_file::{ReceiptFile, record_boot};
+use wildgate_directory::receipt_file::{ReceiptFile, record_boot};
 use wildgate_payload::seal_batch;
 use wildgate_storage::{LOG_FILE_NAME, Log};
 use wildgate_types::{

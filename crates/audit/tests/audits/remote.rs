@@ -8,7 +8,7 @@ use serde_json::json;
 use tokio::sync::watch;
 use wildgate_audit::{AuditReport, Promise, Verdict, audit_data_dir};
 use wildgate_control::{DataDir, KeyFile, NetworkDescriptor};
-use wildgate_node::NodeFaults;
+use wildgate_directives::NodeFaults;
 use wildgate_storage::LogReader;
 use wildgate_transport::{Transport, TransportEvent};
 use wildgate_types::{History, Message, NodeKeys, Peer, ProducerId, Progress, SyncInfo};

@@ -23,7 +23,7 @@ pub struct NodeArguments {
 
 /// Audits the network of the working directory on spare CPU time, for its supervisor, and prints the audited height.
 pub fn run_prefix_audit(request: PrefixRequest) -> Result<ExitCode> {
-    wildgate_node::ownership::restore_network_owner()?;
+    wildgate_directory::ownership::restore_network_owner()?;
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     wildgate_node::lower_thread_priority(wildgate_node::ThreadPriority::Background);
     let height = wildgate_audit::audit_prefix(".".as_ref(), request)?;

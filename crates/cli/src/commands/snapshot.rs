@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use atomic_write_file::AtomicWriteFile;
 use wildgate_audit::{AuditReport, Verdict, save_snapshot};
-use wildgate_node::data_dir::PRIVATE_FILE_MODE;
+use wildgate_directory::data_dir::PRIVATE_FILE_MODE;
 
 use super::audit::print_report;
 use super::export::resolve_output_path;

@@ -11,7 +11,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use wildgate_control::DataDir;
 use wildgate_control::retention::RetentionIndex;
-use wildgate_node::disk_space::measure_directory;
+use wildgate_directory::disk_space::measure_directory;
 use wildgate_storage::list_segment_files;
 
 use crate::harness::{

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wildgate_node::{RequestAction, RequestFilter, RequestLimit};
+use wildgate_directives::{RequestAction, RequestFilter, RequestLimit};
 
 use super::{Disk, Effect, Fault, Mode, Selector};
 use crate::input::TimeSpan;

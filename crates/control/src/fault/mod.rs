@@ -11,8 +11,8 @@ mod selector;
 mod serialization;
 
 use serde::{Deserialize, Serialize};
-pub use wildgate_node::FaultId;
-use wildgate_node::{Delay, RequestAction, RequestFilter};
+pub use wildgate_directives::FaultId;
+use wildgate_directives::{Delay, RequestAction, RequestFilter};
 use wildgate_types::Behavior;
 
 pub use self::fields::FaultFields;

@@ -4,7 +4,7 @@ use schemars::{JsonSchema, Schema};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 use strum::VariantArray;
-use wildgate_node::{ExpiryMode, LossMode, TruncationTarget};
+use wildgate_directives::{ExpiryMode, LossMode, TruncationTarget};
 
 use crate::input::Name;
 use crate::role::Role;

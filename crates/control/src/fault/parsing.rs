@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wildgate_node::{
+use wildgate_directives::{
     Delay, ExpiryMode, LossMode, RequestAction, RequestFilter, RequestLimit, TruncationTarget,
 };
 use wildgate_types::Behavior;

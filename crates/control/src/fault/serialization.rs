@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use wildgate_node::{ExpiryMode, LossMode, RequestAction, RequestFilter, RequestLimit, TruncationTarget};
+use wildgate_directives::{
+    ExpiryMode, LossMode, RequestAction, RequestFilter, RequestLimit, TruncationTarget,
+};
 
 use super::parsing::{
     DEFAULT_EVENT_COUNT, DEFAULT_PAGE_LIMIT, DEFAULT_READ_LAG, DEFAULT_RECEIPT_DELAY, DEFAULT_REFUSAL_STATUS,

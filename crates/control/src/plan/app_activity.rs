@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use wildgate_node::shared_counters::{CounterProposal, SharedCounters};
-use wildgate_node::{BEACON_USE_COUNTER, format_request_counter};
+use wildgate_directives::shared_counters::{CounterProposal, SharedCounters};
+use wildgate_directives::{BEACON_USE_COUNTER, format_request_counter};
 
 use super::{ActiveFault, FaultPlan};
 use crate::fault::{DurationOrigin, Effect, FaultId};

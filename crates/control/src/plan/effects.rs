@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use wildgate_node::{BeaconEquivocation, BeaconStall, ClockDrift, Delay, NodeFaults, RequestFault};
+use wildgate_directives::{BeaconEquivocation, BeaconStall, ClockDrift, Delay, NodeFaults, RequestFault};
 use wildgate_types::{Behavior, OperatorIndex, Peer, ValidatorIndex};
 
 use crate::fault::{Disk, Effect, FaultId, FaultRecord};

@@ -14,7 +14,7 @@ mod write_triggers;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use wildgate_node::shared_counters::SharedCounters;
+use wildgate_directives::shared_counters::SharedCounters;
 use wildgate_types::ValidatorIndex;
 
 pub use self::app_activity::AppCounters;

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use wildgate_node::{RequestAction, RequestFilter, RequestLimit, format_request_counter};
+use wildgate_directives::{RequestAction, RequestFilter, RequestLimit, format_request_counter};
 
 use super::{AppCounters, FaultPlan, Timestamp};
 use crate::fault::{Effect, Fault, Selector};

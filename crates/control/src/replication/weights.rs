@@ -1,6 +1,6 @@
 //! Which sets of machines may decide. A machine's vote counts once per validator that it runs.
 
-use wildgate_node::role::Role;
+use wildgate_directory::role::Role;
 
 use crate::settings::Settings;
 

@@ -2,7 +2,7 @@
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize};
-use wildgate_node::Delay;
+use wildgate_directives::Delay;
 use wildgate_types::{BeaconMode, Behavior};
 
 use super::later_faults::format_later_faults;

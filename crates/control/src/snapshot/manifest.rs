@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use wildgate_node::data_dir::{
+use wildgate_directory::data_dir::{
     CLOCK_FILE_NAME, DataDir, KeyFile, ignore_not_found, is_present, list_directory, read_versioned_json,
     replace_contents,
 };

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use wildgate_node::data_dir::DataDir;
+use wildgate_directory::data_dir::DataDir;
 
 use super::{SnapshotFile, SnapshotManifest};
 use crate::lock::acquire_read_lock;

@@ -6,7 +6,7 @@
 use std::fs;
 
 use anyhow::{Context, Result, ensure};
-use wildgate_node::data_dir::{
+use wildgate_directory::data_dir::{
     DataDir, fsync_paths, is_present, read_versioned_json, remove_empty_directory, remove_file,
     write_json_durably,
 };

@@ -11,7 +11,8 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use wildgate_api::Problem;
 use wildgate_client::{LeaseState, MAX_QUEUED_BYTES, ProducerPhase, WriteError};
-use wildgate_node::{HttpAccess, NodeFaults, RECEIPT_TIMEOUT};
+use wildgate_directives::{NodeFaults, RECEIPT_TIMEOUT};
+use wildgate_node::HttpAccess;
 use wildgate_types::ProducerId;
 
 use super::forwarded_writes::{ForwardMode, ForwardOutcome, ForwardedWrite};

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use tokio::sync::broadcast;
 use wildgate_client::WriteError;
-use wildgate_node::{ExpiryMode, RequestAction, get_unix_time_ms};
+use wildgate_directives::{ExpiryMode, RequestAction};
+use wildgate_node::get_unix_time_ms;
 use wildgate_types::Round;
 
 use super::RequestFaults;

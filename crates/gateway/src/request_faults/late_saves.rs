@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::FutureExt;
 use futures::future::select;
 use tokio::sync::broadcast;
-use wildgate_node::RequestAction;
+use wildgate_directives::RequestAction;
 
 use super::RequestFaults;
 use super::selection::Selection;

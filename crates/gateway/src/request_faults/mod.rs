@@ -22,8 +22,9 @@ use std::time::Duration;
 use anyhow::Context as _;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, broadcast, watch};
+use wildgate_directives::{FaultId, NodeFaults, RequestAction};
 use wildgate_node::node_process::counter_file::CounterFile;
-use wildgate_node::{AppRecorder, FaultId, NodeConfig, NodeFaults, RequestAction};
+use wildgate_node::{AppRecorder, NodeConfig};
 
 use self::expiry::DrawEvent;
 use self::late_saves::WriteEvent;

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use wildgate_api::CONTROL_TOKEN_HEADER;
-use wildgate_node::{DrawCommit, NodeConfig, ROUND_SELECTION_PATH, RoundSelection};
+use wildgate_directives::{DrawCommit, ROUND_SELECTION_PATH, RoundSelection};
+use wildgate_node::NodeConfig;
 
 use super::selection::Selection;
 

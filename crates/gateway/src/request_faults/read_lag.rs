@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
-use wildgate_node::{NodeFaults, RequestAction};
+use wildgate_directives::{NodeFaults, RequestAction};
 use wildgate_server::ChainIndex;
 use wildgate_types::Height;
 

@@ -12,8 +12,8 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tower_service::Service;
 use wildgate_api::Problem;
+use wildgate_directives::{RequestAction, TruncationTarget};
 use wildgate_http::truncate_response;
-use wildgate_node::{RequestAction, TruncationTarget};
 use wildgate_server::ReadCursor;
 use wildgate_trace::{INTERNAL_USER_AGENT, is_app_request};
 

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use axum::http::StatusCode;
 use wildgate_api::Problem;
-use wildgate_node::{FaultId, MAX_LOOP_DURATION, RequestAction};
+use wildgate_directives::{FaultId, MAX_LOOP_DURATION, RequestAction};
 
 use super::RequestFaults;
 use super::retry_loops::RefusedAttempt;

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use wildgate_node::FaultId;
+use wildgate_directives::FaultId;
 
 use crate::identity::ShortHash;
 
@@ -122,7 +122,7 @@ mod tests {
         assert_eq!(list_refusals(600), [1, 1, 2, 2, 2, 2]);
         for interval_ms in 1..1_000 {
             let duration = Duration::from_millis(interval_ms * list_refusals(interval_ms).len() as u64);
-            assert!(duration < wildgate_node::MAX_LOOP_DURATION, "interval_ms={interval_ms}");
+            assert!(duration < wildgate_directives::MAX_LOOP_DURATION, "interval_ms={interval_ms}");
         }
     }
 }

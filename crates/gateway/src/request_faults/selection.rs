@@ -7,12 +7,11 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use wildgate_api::Receipt;
 use wildgate_api::activity::{MAX_SELECTED_REQUEST_COUNT, SelectedRequest, SelectionEvent};
+use wildgate_directives::shared_counters::SharedCounters;
+use wildgate_directives::{FaultId, NodeFaults, RequestAction, RequestFault, RequestLimit};
 use wildgate_node::node_process::counter_file::{CounterFile, Counters};
-use wildgate_node::shared_counters::SharedCounters;
 use wildgate_node::tracer::record_event;
-use wildgate_node::{
-    AppRecorder, FaultId, NodeFaults, RequestAction, RequestFault, RequestLimit, get_unix_time_ms,
-};
+use wildgate_node::{AppRecorder, get_unix_time_ms};
 use wildgate_trace::{Event, GapCause};
 use wildgate_types::{Round, hash_parts};
 

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tokio::runtime::{Builder, Runtime};
-use wildgate_node::shared_counters::{COUNTERS_PATH, CounterProposal, CounterResponse, SharedCounters};
-use wildgate_node::{FaultId, INSTANCE_HEADER, NodeConfig, build_http_client};
+use wildgate_directives::FaultId;
+use wildgate_directives::shared_counters::{COUNTERS_PATH, CounterProposal, CounterResponse, SharedCounters};
+use wildgate_node::{INSTANCE_HEADER, NodeConfig, build_http_client};
 
 /// Covers the takeover of a lost controller.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);

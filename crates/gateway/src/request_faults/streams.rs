@@ -10,7 +10,7 @@ use axum::body::{Body, BodyDataStream, Bytes};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::watch;
-use wildgate_node::{FaultId, NodeFaults, RequestAction, RequestFault, TruncationTarget};
+use wildgate_directives::{FaultId, NodeFaults, RequestAction, RequestFault, TruncationTarget};
 
 use super::RequestFaults;
 use super::selection::{Selection, derive_fraction, is_match};

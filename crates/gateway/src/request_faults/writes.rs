@@ -12,8 +12,8 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, select};
 use tokio::sync::{SemaphorePermit, oneshot};
 use wildgate_api::{Problem, Receipt};
+use wildgate_directives::{DrawCommit, FaultId, LossMode, RECEIPT_TIMEOUT, RequestAction, TruncationTarget};
 use wildgate_http::{create_connection_reset, truncate_response};
-use wildgate_node::{DrawCommit, FaultId, LossMode, RECEIPT_TIMEOUT, RequestAction, TruncationTarget};
 
 use super::expiry::{DrawEvent, wait_for_draws};
 use super::late_saves::WriteEvent;

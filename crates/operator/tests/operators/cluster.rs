@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use wildgate_beacon::{AttestationPool, FAILED_CHECK_PAUSE, get_due_time_ms, verify_entries};
-use wildgate_node::BeaconFaults;
+use wildgate_directives::BeaconFaults;
 use wildgate_operator::{LogContent, LogEntry, Now, Operator, OperatorKeys};
 use wildgate_types::{
     BeaconAttestation, BeaconMode, Committee, Digest, Message, NodeKeys, OperatorIndex, Parameters, Peer,

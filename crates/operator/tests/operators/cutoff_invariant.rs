@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use wildgate_node::BeaconFaults;
+use wildgate_directives::BeaconFaults;
 use wildgate_operator::LogEntry;
 use wildgate_types::{ProducerId, Round};
 

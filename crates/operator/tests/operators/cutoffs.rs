@@ -1,7 +1,7 @@
 //! Scripted cases of the `late` flag. Each network starts 1 s after round 2 is due, and a round takes 3 s.
 
 use wildgate_beacon::{CLOCK_MARGIN_MS, LOWER_ANSWER_TIMEOUT, TAKEOVER_ROUND_COUNT};
-use wildgate_node::BeaconFaults;
+use wildgate_directives::BeaconFaults;
 use wildgate_operator::{LogEntry, RESERVATION_LEAD_MS};
 use wildgate_types::limits::MAX_CUTOFF_QUERY_COUNT;
 use wildgate_types::{ByteArray, ProducerId, Round};

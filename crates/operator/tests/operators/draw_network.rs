@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wildgate_beacon::{BatchRounds, BeaconLedger, CommitTime, CutoffCollector, get_current_round};
-use wildgate_node::{BeaconFaults, DrawCommit};
+use wildgate_directives::{BeaconFaults, DrawCommit};
 use wildgate_operator::{LogContent, LogEntry, LogWrite, Now, Operator, OperatorSigner, Recipient};
 use wildgate_types::*;
 

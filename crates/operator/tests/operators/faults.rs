@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use proptest::prelude::*;
 use wildgate_beacon::verify_attestation_signature;
-use wildgate_node::{
+use wildgate_directives::{
     BeaconEquivocation, BeaconFaults, BeaconStall, ClockDrift, Delay, RequestAction, RequestFault,
 };
 use wildgate_operator::{MAX_BACKLOG_ROUND_COUNT, Recipient};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wildgate_node::{BeaconFaults, ClockDrift, Delay};
+use wildgate_directives::{BeaconFaults, ClockDrift, Delay};
 use wildgate_types::*;
 
 use crate::cluster::{Cluster, PRODUCER, SEED, VALIDATOR_COUNT, build_time, get_validator};

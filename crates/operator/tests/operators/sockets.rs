@@ -8,10 +8,8 @@ use drand_verify::{G2PubkeyRfc, Pubkey};
 use serde_json::Value;
 use tokio::sync::watch;
 use wildgate_beacon::{AttestationPool, ChainInfo, DrandRound, get_current_round};
-use wildgate_node::{
-    AddressBook, BeaconEquivocation, HttpAccess, NodeAddresses, NodeConfig, NodeContext, NodeFaults,
-    NodeReport, get_unix_time_ms,
-};
+use wildgate_directives::{AddressBook, BeaconEquivocation, NodeAddresses, NodeFaults};
+use wildgate_node::{HttpAccess, NodeConfig, NodeContext, NodeReport, get_unix_time_ms};
 use wildgate_operator::run_operator;
 use wildgate_transport::{Transport, TransportEvent};
 use wildgate_types::{Committee, Message, NodeKeys, OperatorIndex, Parameters, Peer, Round, Tuning};

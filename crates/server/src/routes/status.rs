@@ -4,8 +4,8 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use wildgate_api::{Problem, Status};
+use wildgate_directory::disk_space::{measure_directory, read_free_bytes};
 use wildgate_http::build_metrics_response;
-use wildgate_node::disk_space::{measure_directory, read_free_bytes};
 use wildgate_node::get_unix_time_ms;
 
 use crate::RetainedLog;

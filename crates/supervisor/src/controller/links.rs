@@ -14,7 +14,7 @@ use wildgate_control::control_client::create_persistent_client;
 use wildgate_control::replication::{Phase, Version};
 use wildgate_control::settings::Settings;
 use wildgate_control::state::ProcessState;
-use wildgate_node::role::Role;
+use wildgate_directory::role::Role;
 use wildgate_types::{Height, Peer};
 
 use super::campaign::{Campaign, ProposerStep};

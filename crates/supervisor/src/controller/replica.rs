@@ -11,7 +11,7 @@ use wildgate_control::history::MachineHistory;
 use wildgate_control::plan::{FaultPlan, PersistentFaultState};
 use wildgate_control::replication::{Acceptor, Proposal, Request, Response, Version};
 use wildgate_control::settings::Settings;
-use wildgate_node::data_dir::DataDir;
+use wildgate_directory::data_dir::DataDir;
 use wildgate_types::Peer;
 
 use super::messages::{ExchangeRequest, ExchangeResponse, Progress, Vote};

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use wildgate_control::history::Incarnation;
 use wildgate_control::plan::FaultPlan;
 use wildgate_control::replication::Acceptor;
-use wildgate_node::data_dir::{DataDir, ignore_not_found, replace_contents};
+use wildgate_directory::data_dir::{DataDir, ignore_not_found, replace_contents};
 use wildgate_types::hash_parts;
 
 /// Holds about 150 faults. A larger plan extends its file.

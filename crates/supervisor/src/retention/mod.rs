@@ -17,10 +17,10 @@ use wildgate_control::retention::{
     AUDIT_PREFIX_COMMAND, AuditedPrefix, PrefixRequest, RetentionIndex, RetentionState,
 };
 use wildgate_control::settings::Settings;
-use wildgate_node::data_dir::DataDir;
-use wildgate_node::disk_space::measure_directory;
-use wildgate_node::ownership::execute_as_root;
-use wildgate_node::role::Role;
+use wildgate_directory::data_dir::DataDir;
+use wildgate_directory::disk_space::measure_directory;
+use wildgate_directory::ownership::execute_as_root;
+use wildgate_directory::role::Role;
 use wildgate_node::run_at_low_priority;
 use wildgate_storage::list_segment_files;
 use wildgate_types::{Height, KeptDraw, Peer, Retention};

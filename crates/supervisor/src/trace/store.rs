@@ -6,7 +6,9 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use wildgate_node::data_dir::{PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directories, recreate_file};
+use wildgate_directory::data_dir::{
+    PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directories, recreate_file,
+};
 
 /// A reader gets one segment at a time.
 const MAX_SEGMENT_BYTES: u64 = 4 << 20;

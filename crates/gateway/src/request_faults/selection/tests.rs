@@ -1,4 +1,4 @@
-use wildgate_node::RequestFilter;
+use wildgate_directives::RequestFilter;
 use wildgate_node::node_process::counter_file::create_counter_file;
 
 use super::*;
