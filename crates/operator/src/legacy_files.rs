@@ -8,10 +8,8 @@ use anyhow::Result;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use wildgate_directory::data_dir::{read_json_up_to_version, remove_file};
+use wildgate_operator_core::{IMPORT_TIME_US, LogEntry};
 use wildgate_types::{Digest, ProducerClock, Round, RoundRange};
-
-use crate::LogEntry;
-use crate::signing_log::IMPORT_TIME_US;
 
 /// Each file's name and highest `format_version`.
 const ROUND_FILE: (&str, u32) = ("round.json", 1);

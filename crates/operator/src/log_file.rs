@@ -8,10 +8,10 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use wildgate_directory::boot_id::get_boot_id;
 use wildgate_directory::data_dir::{ignore_not_found, replace_contents, sync_parent_directories};
+use wildgate_operator_core::{LogContent, LogEntry, LogWrite};
 use wildgate_types::Digest;
 
 use crate::legacy_files::{import_legacy_files, remove_legacy_files};
-use crate::{LogContent, LogEntry, LogWrite};
 
 const LOG_FILE_NAME: &str = "signed-rounds.jsonl";
 const FORMAT_VERSION: u32 = 1;

@@ -16,13 +16,13 @@ use wildgate_node::{
     NodeContext, NodeReport, ThreadPriority, get_confirmed_time_ms, lower_thread_priority,
     start_blocking_thread,
 };
+use wildgate_operator_core::{LogEntry, Now, Operator, OperatorKeys, Recipient};
 use wildgate_server::{RoundSource, build_drand_router, trace_app_reads};
 use wildgate_transport::{EventReceiver, Transport, TransportEvent};
 use wildgate_types::{BlsSignature, Peer, Round};
 
 use crate::log_file::LogFile;
 use crate::selection_route::build_selection_router;
-use crate::{LogEntry, Now, Operator, OperatorKeys, Recipient};
 
 /// Further HTTP requests for uncached rounds wait for a free slot.
 const MAX_QUEUED_REQUEST_COUNT: usize = 64;

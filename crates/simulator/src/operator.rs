@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use wildgate_directives::{BeaconEquivocation, BeaconFaults, BeaconStall, ClockDrift};
-use wildgate_operator::OperatorSigner;
+use wildgate_operator_core::OperatorSigner;
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{
     BeaconEntry, BlsSignature, Committee, Digest, Ed25519Signature, OperatorIndex, OperatorSignature, Peer,

@@ -23,7 +23,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use wildgate_adversary::Participant;
 use wildgate_consensus::{Input, Now};
-use wildgate_operator::Operator;
+use wildgate_operator_core::Operator;
 use wildgate_relay::RelayLayer;
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wildgate_beacon::{get_current_round, get_period_ms};
 use wildgate_consensus::{Envelope, Input};
-use wildgate_operator::{LogContent, LogEntry, Now, Operator};
+use wildgate_operator_core::{LogContent, LogEntry, Now, Operator};
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{BeaconEntry, Message, OperatorIndex, Peer, Round};
 

@@ -28,7 +28,7 @@ const MAX_APPENDED_ENTRY_COUNT: usize = 8_192;
 /// Bounds the fsyncs under a stream of draws, and the retries. A new round does not wait for it.
 const WRITE_PACE: Pace = Pace::new(250, 1);
 /// The log time of a round from another source. It precedes every commit.
-pub(crate) const IMPORT_TIME_US: u64 = 0;
+pub const IMPORT_TIME_US: u64 = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]

@@ -3,7 +3,7 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use wildgate_directives::BeaconFaults;
-use wildgate_operator::LogEntry;
+use wildgate_operator_core::LogEntry;
 use wildgate_types::{ProducerId, Round};
 
 use crate::draw_network::{ALL_OPERATORS, DrawNetwork, Failure, PERIOD_MS, SavedDraw};

@@ -8,7 +8,7 @@ use wildgate_beacon::verify_attestation_signature;
 use wildgate_directives::{
     BeaconEquivocation, BeaconFaults, BeaconStall, ClockDrift, Delay, RequestAction, RequestFault,
 };
-use wildgate_operator::{MAX_BACKLOG_ROUND_COUNT, Recipient};
+use wildgate_operator_core::{MAX_BACKLOG_ROUND_COUNT, Recipient};
 use wildgate_types::{BlsSignature, ByteArray, Message, OperatorIndex, Peer, Round};
 
 use crate::cluster::{Cluster, PRODUCER, VALIDATOR_COUNT, build_time, get_validator};

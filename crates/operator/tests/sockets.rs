@@ -12,10 +12,14 @@ use wildgate_directives::{AddressBook, BeaconEquivocation, NodeAddresses, NodeFa
 use wildgate_node::{HttpAccess, NodeConfig, NodeContext, NodeReport, get_unix_time_ms};
 use wildgate_operator::run_operator;
 use wildgate_transport::{Transport, TransportEvent};
-use wildgate_types::{Committee, Message, NodeKeys, OperatorIndex, Parameters, Peer, Round, Tuning};
+use wildgate_types::{
+    Committee, Digest, Message, NodeKeys, OperatorIndex, Parameters, Peer, ProducerId, Round, Tuning,
+    generate_genesis,
+};
 
-use crate::cluster::{PRODUCER, SEED, VALIDATOR_COUNT, create_committee};
-
+const SEED: u64 = 7;
+const VALIDATOR_COUNT: u16 = 4;
+const PRODUCER: Peer = Peer::Producer(ProducerId(0));
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Operators {
@@ -28,8 +32,9 @@ struct Operators {
 impl Operators {
     /// The beacon has a period of 3 s, and its first 100 rounds fell due before the operators start.
     fn start_all() -> Self {
-        let committee =
-            create_committee(Parameters::new(VALIDATOR_COUNT.into(), get_unix_time_ms() / 1_000 - 300));
+        let parameters = Parameters::new(VALIDATOR_COUNT.into(), get_unix_time_ms() / 1_000 - 300);
+        let genesis = generate_genesis(SEED, Digest::default(), parameters, VALIDATOR_COUNT, 1);
+        let committee = Arc::new(Committee::new(genesis).unwrap());
         let listeners = [(); 3].map(|()| [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap()));
         let format_address = |listener: &TcpListener| listener.local_addr().unwrap().to_string();
         let operators = listeners

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use wildgate_beacon::{AttestationPool, FAILED_CHECK_PAUSE, get_due_time_ms, verify_entries};
 use wildgate_directives::BeaconFaults;
-use wildgate_operator::{LogContent, LogEntry, Now, Operator, OperatorKeys};
+use wildgate_operator_core::{LogContent, LogEntry, Now, Operator, OperatorKeys};
 use wildgate_types::{
     BeaconAttestation, BeaconMode, Committee, Digest, Message, NodeKeys, OperatorIndex, Parameters, Peer,
     ProducerId, Round, ValidatorIndex, generate_genesis,

@@ -2,7 +2,7 @@
 
 use wildgate_beacon::{CLOCK_MARGIN_MS, LOWER_ANSWER_TIMEOUT, TAKEOVER_ROUND_COUNT};
 use wildgate_directives::BeaconFaults;
-use wildgate_operator::{LogEntry, RESERVATION_LEAD_MS};
+use wildgate_operator_core::{LogEntry, RESERVATION_LEAD_MS};
 use wildgate_types::limits::MAX_CUTOFF_QUERY_COUNT;
 use wildgate_types::{ByteArray, ProducerId, Round};
 

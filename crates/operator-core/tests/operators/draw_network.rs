@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wildgate_beacon::{BatchRounds, BeaconLedger, CommitTime, CutoffCollector, get_current_round};
 use wildgate_directives::{BeaconFaults, DrawCommit};
-use wildgate_operator::{LogContent, LogEntry, LogWrite, Now, Operator, OperatorSigner, Recipient};
+use wildgate_operator_core::{LogContent, LogEntry, LogWrite, Now, Operator, OperatorSigner, Recipient};
 use wildgate_types::*;
 
 use crate::cluster::SEED;

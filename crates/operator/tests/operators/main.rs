@@ -1,9 +1,0 @@
-//! Three operators on an in-memory network with a simulated clock, and on real sockets.
-
-mod cluster;
-mod cutoff_invariant;
-mod cutoffs;
-mod draw_network;
-mod faults;
-mod on_demand;
-mod sockets;
