@@ -10,7 +10,7 @@ use wildgate_audit::{AuditReport, Promise, Verdict, audit_data_dir, export_log};
 use wildgate_beacon::{get_due_time_ms, sign_attestation};
 use wildgate_consensus::LightClient;
 use wildgate_control::{DataDir, NetworkDescriptor};
-use wildgate_operator::combine_partials;
+use wildgate_operator_core::combine_partials;
 use wildgate_payload::{Record, Request, SealedPayload, seal_batch};
 use wildgate_storage::Log;
 use wildgate_types::*;
