@@ -7,11 +7,11 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::join_all;
 use wildgate_api::timed_out_views::{TIMED_OUT_VIEWS_PATH, TimedOutViews};
-use wildgate_control::fault::{FaultRecord, FaultType};
 use wildgate_control::timeline::OutageCause;
 use wildgate_control::{NetworkState, Timeline};
 use wildgate_directory::role::Role;
 use wildgate_node::build_http_client;
+use wildgate_scenario::fault::{FaultRecord, FaultType};
 use wildgate_types::{Committee, View};
 
 use crate::chain::{LogReader, read_schedule};

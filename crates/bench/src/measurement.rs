@@ -9,8 +9,9 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until};
-use wildgate_control::{Fault, NetworkState, NodeState, Timeline};
+use wildgate_control::{NetworkState, NodeState, Timeline};
 use wildgate_node::get_unix_time_ms;
+use wildgate_scenario::Fault;
 use wildgate_sdk::{Client, Network};
 use wildgate_types::{Height, Position};
 

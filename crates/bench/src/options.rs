@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use wildgate_control::parse_duration;
+use wildgate_scenario::parse_duration;
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 
 /// The default batch size keeps the request rate near this.

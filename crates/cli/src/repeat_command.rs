@@ -3,8 +3,9 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use wildgate_control::{NetworkState, Scenario};
+use wildgate_control::NetworkState;
 use wildgate_report::is_forbidden_character;
+use wildgate_scenario::Scenario;
 
 use crate::run_report::print_if_failed;
 

@@ -2,8 +2,9 @@
 
 use std::net::IpAddr;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use wildgate_scenario::parse_host;
 
 pub const CONTROL_URL_VARIABLE: &str = "WILDGATE_CONTROL_URL";
 pub const CONTROL_TOKEN_VARIABLE: &str = "WILDGATE_CONTROL_TOKEN";
@@ -33,18 +34,6 @@ impl AccessOptions {
             self.allowed_hosts.clone_from(&options.allowed_hosts);
         }
     }
-}
-
-/// Accepts a DNS name or the IP address of one machine, and returns it in lower case.
-pub fn parse_host(host: &str) -> Result<String> {
-    let is_label = |label: &str| {
-        !label.is_empty()
-            && label.chars().all(|character| character.is_ascii_alphanumeric() || "-_".contains(character))
-    };
-    let is_valid =
-        host.parse::<IpAddr>().map_or(host.split('.').all(is_label), |address| !address.is_unspecified());
-    ensure!(is_valid, "expected a host name or an IP address, without a port");
-    Ok(host.to_lowercase())
 }
 
 /// The token in the environment variable `name`. An empty value, as of a missing CI secret, is none.

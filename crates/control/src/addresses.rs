@@ -7,11 +7,11 @@ use wildgate_directives::NodeAddresses;
 use wildgate_directory::data_dir::FORMAT_VERSION;
 use wildgate_node::HttpAccess;
 use wildgate_node::process_limits::count_free_descriptors;
+use wildgate_plan::PersistentFaultState;
 use wildgate_types::{Digest, Peer, hash_parts};
 
 use crate::descriptor::{MachineDescriptor, NetworkDescriptor, NodeDescriptor, format_dashboard_url};
 use crate::placement::Ports;
-use crate::plan::PersistentFaultState;
 use crate::role::Role;
 use crate::settings::Settings;
 

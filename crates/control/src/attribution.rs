@@ -5,9 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use wildgate_api::activity::{MAX_SELECTED_REQUEST_COUNT, SelectedRequest, SelectionEvent};
+use wildgate_scenario::fault::{FaultId, FaultRecord};
 use wildgate_types::names::matches_pattern;
-
-use crate::fault::{FaultId, FaultRecord};
 
 /// The latest selections, among which a test finds its own.
 const MAX_RECENT_SELECTION_COUNT: usize = 20_000;

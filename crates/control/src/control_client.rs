@@ -18,9 +18,9 @@ use wildgate_directory::ConfirmedBlock;
 use wildgate_directory::data_dir::KeyFile;
 use wildgate_findings::FindingList;
 use wildgate_node::{INSTANCE_HEADER, build_http_client};
+use wildgate_scenario::fault::{Fault, FaultChange, FaultId};
 
 use crate::descriptor::NetworkDescriptor;
-use crate::fault::{Fault, FaultChange, FaultId};
 use crate::history::CONFIRMATIONS_PATH;
 use crate::state::NetworkState;
 use crate::timeline::Timeline;

@@ -8,9 +8,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use wildgate_directory::data_dir::{DataDir, ignore_not_found, list_directory, replace_contents};
+use wildgate_scenario::Scenario;
 
 use crate::lock::DirectoryLock;
-use crate::scenario::Scenario;
 
 fn separate_file(path: &Path, may_be_open: bool) -> Result<()> {
     let metadata = ignore_not_found(fs::symlink_metadata(path))

@@ -9,10 +9,10 @@ use wildgate_directory::data_dir::{
     DataDir, OWNER_FILE_NAME, read_json_up_to_version, remove_file, write_json_durably,
 };
 use wildgate_directory::receipt_file::RECEIPT_FILE_NAME;
+use wildgate_plan::PersistentFaultState;
 use wildgate_types::Peer;
 
 use crate::directory_marker::DirectoryMarker;
-use crate::plan::PersistentFaultState;
 
 /// A supervisor stores this version before it starts a node. Earlier releases read only lower ones, and so refuse the
 /// directory before they can misread or truncate a node's files. Raise it with every change of what nodes store.

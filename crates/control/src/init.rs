@@ -6,14 +6,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use wildgate_directory::data_dir::{DataDir, write_json_durably};
+use wildgate_scenario::{Scenario, parse_host};
 use wildgate_types::Digest;
 use wildgate_types::limits::MAX_VALIDATOR_COUNT;
 
-use crate::access::parse_host;
 use crate::network_options::NetworkOptions;
 use crate::placement::Placement;
 use crate::role::Role;
-use crate::scenario::Scenario;
 use crate::settings::Settings;
 use crate::spread_network::{SpreadNetwork, create_spread_settings};
 

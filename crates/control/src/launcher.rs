@@ -20,6 +20,7 @@ use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 use wildgate_directory::data_dir::{DataDir, describe_exit};
 use wildgate_findings::FindingList;
 use wildgate_node::node_process::encode_line;
+use wildgate_scenario::Scenario;
 
 use crate::Timeline;
 use crate::access::AccessOptions;
@@ -29,7 +30,6 @@ use crate::lease::get_expired_lease;
 use crate::lock::STOP_TIMEOUT;
 use crate::network_options::NetworkOptions;
 use crate::rendezvous::{MachineOptions, RENDEZVOUS_COMMAND};
-use crate::scenario::Scenario;
 use crate::settings::select_scenario;
 use crate::snapshot::{RestoreSource, RestoreSummary, check_restore_target};
 use crate::state::NetworkState;

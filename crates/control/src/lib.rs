@@ -1,4 +1,4 @@
-//! Describes and controls a Wildgate network: scenarios, faults, settings and the control API's types.
+//! Launches and controls a Wildgate network: its settings, its descriptor and lock, and the control API's client and types.
 //!
 //! [`LaunchedNetwork::start`] spawns a supervisor, which binds every port, spawns one process per node and
 //! serves the control API. [`ControlClient`] calls that API.
@@ -13,11 +13,9 @@ pub mod control_client;
 pub mod descriptor;
 pub mod directory_marker;
 pub mod disk_usage;
-pub mod fault;
 pub mod hard_links;
 pub mod history;
 mod init;
-mod input;
 pub mod launcher;
 pub mod launcher_pipe;
 mod lease;
@@ -26,12 +24,8 @@ mod machine_dir;
 mod network_options;
 mod open_file;
 pub mod placement;
-pub mod plan;
 pub mod rendezvous;
-pub mod replication;
 pub mod retention;
-mod scenario;
-mod seeded;
 pub mod settings;
 pub mod signals;
 pub mod snapshot;
@@ -47,15 +41,11 @@ pub use access::AccessOptions;
 pub use control_client::ControlClient;
 pub use descriptor::{MachineDescriptor, NetworkDescriptor, NodeDescriptor};
 pub use disk_usage::DiskUsage;
-pub use fault::{Disk, Effect, Fault, FaultFields, FaultId, FaultRecord, FaultType, Selector, UnfiredFault};
 pub use init::{InitOptions, InitSummary, init_network, init_restored_network};
-pub use input::{FieldError, TimeSpan, parse_duration, translate_type_names};
 pub use launcher::{LaunchOptions, LaunchedNetwork, NetworkSnapshot, SUPERVISOR_COMMAND};
 pub use lock::{StopScope, stop_network};
 pub use machine_dir::find_local_machine;
-pub use network_options::NetworkOptions;
-pub use scenario::presets::Preset;
-pub use scenario::{Scenario, TuningOverrides, generate_scenario_schema};
+pub use network_options::{NetworkOptions, format_preset};
 pub use signals::{StopSignal, StopSignals, signal_process_and_group};
 pub use state::{NetworkState, NodeState, ProcessState};
 pub use timeline::{Sample, Timeline};
@@ -63,3 +53,4 @@ pub use verdict::{LateDraw, Verdict};
 pub use wildgate_directory::ConfirmedBlock;
 pub use wildgate_directory::data_dir::{DataDir, KeyFile};
 pub use wildgate_directory::role::Role;
+pub use wildgate_scenario::{Fault, FaultId, FaultRecord, Scenario};

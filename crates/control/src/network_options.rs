@@ -6,14 +6,13 @@ use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use wildgate_plan::validate_scenario;
+use wildgate_scenario::input::FieldError;
+use wildgate_scenario::{MAX_HOSTILE, Preset, Scenario, ScenarioFile};
 use wildgate_types::BeaconMode;
+use wildgate_types::names::parse_name;
 
-use crate::input::{FieldError, parse_name};
-use crate::plan::validate_scenario;
 use crate::role::Role;
-use crate::scenario::file::ScenarioFile;
-use crate::scenario::presets::Preset;
-use crate::scenario::{MAX_HOSTILE, Scenario};
 
 /// The scenario keys that a copy of a network can change.
 const COPY_KEYS: [&str; 10] = [
@@ -272,6 +271,17 @@ impl ScenarioSource {
     }
 }
 
+/// A scenario file that has the effect of `preset` with `seed` and `validator_count`.
+pub fn format_preset(preset: Preset, seed: Option<u64>, validator_count: Option<u16>) -> Result<String> {
+    let options = NetworkOptions {
+        scenario: Some(preset.to_string()),
+        seed,
+        validators: validator_count,
+        ..NetworkOptions::default()
+    };
+    preset.format_file(options.create_scenario()?, seed, validator_count)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -279,7 +289,7 @@ mod tests {
     #[test]
     fn a_preset_resumes_a_network_with_its_earlier_faults() {
         let earlier: Scenario =
-            toml::from_str(include_str!("scenario/presets/app-hostile-0.2.0.toml")).unwrap();
+            toml::from_str(include_str!("../../scenario/src/presets/app-hostile-0.2.0.toml")).unwrap();
         let stored = Scenario { seed: Some(1), validators: Some(7), ..earlier }.expand_preset();
         let check_preset = |name: &str| {
             NetworkOptions { scenario: Some(name.to_owned()), ..NetworkOptions::default() }.check_resume(

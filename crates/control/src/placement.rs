@@ -3,11 +3,11 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use serde::{Deserialize, Serialize};
+use wildgate_scenario::{MAX_GATEWAY_COUNT, Scenario};
 use wildgate_types::Peer;
 use wildgate_types::limits::OPERATOR_COUNT;
 
 use crate::role::Role;
-use crate::scenario::{MAX_GATEWAY_COUNT, Scenario};
 
 const FIRST_GATEWAY_OFFSET: usize = 1;
 const FIRST_OPERATOR_OFFSET: usize = FIRST_GATEWAY_OFFSET + MAX_GATEWAY_COUNT as usize;

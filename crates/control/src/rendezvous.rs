@@ -6,11 +6,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use wildgate_directory::data_dir::{DataDir, is_present, read_versioned_json};
+use wildgate_scenario::input::parse_duration;
+use wildgate_scenario::{Scenario, parse_host};
 
-use crate::access::parse_host;
-use crate::input::parse_duration;
 use crate::network_options::NetworkOptions;
-use crate::scenario::Scenario;
 use crate::snapshot::SnapshotFile;
 use crate::spread_network::SpreadNetwork;
 

@@ -16,8 +16,6 @@ use wildgate_types::{Digest, Height, KeptDraw, Position};
 
 /// The hidden command that audits the heights which are removed next.
 pub const AUDIT_PREFIX_COMMAND: &str = "audit-prefix";
-/// A segment takes at most `retain` divided by this, and so does the trace.
-pub const SEGMENT_SHARE_DIVISOR: u64 = 16;
 const FORMAT_VERSION: u32 = 1;
 
 /// The arguments of `AUDIT_PREFIX_COMMAND`, in this order.

@@ -10,6 +10,7 @@ use wildgate_directory::data_dir::{
     remove_empty_directory, write_json, write_json_durably,
 };
 use wildgate_node::get_unix_time_ms;
+use wildgate_scenario::{SEGMENT_SHARE_DIVISOR, Scenario};
 use wildgate_types::{
     ByteArray, Genesis, NodeKeys, Peer, Tuning, generate_genesis, get_share_index, hash_parts,
 };
@@ -21,9 +22,7 @@ use crate::lock::wait_for_killed_processes;
 use crate::machine_dir::select_host_dir;
 use crate::network_options::NetworkOptions;
 use crate::placement::{Placement, Ports};
-use crate::retention::SEGMENT_SHARE_DIVISOR;
 use crate::role::Role;
-use crate::scenario::Scenario;
 use crate::snapshot::check_replaceable;
 
 /// `settings.json`

@@ -9,14 +9,14 @@ use serde::{Deserialize, Serialize};
 use wildgate_directory::data_dir::{
     DataDir, KeyFile, PRIVATE_DIRECTORY_MODE, create_directories, remove_directory, write_json,
 };
+use wildgate_plan::{FaultPlan, PersistentFaultState};
+use wildgate_scenario::Scenario;
 use wildgate_types::{Genesis, OperatorIndex, Peer, Tuning};
 
 use crate::addresses::NetworkAddresses;
 use crate::descriptor::NetworkDescriptor;
 use crate::placement::Placement;
-use crate::plan::{FaultPlan, PersistentFaultState};
 use crate::role::Role;
-use crate::scenario::Scenario;
 use crate::settings::{Settings, count_cores};
 use crate::snapshot::SnapshotManifest;
 

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use wildgate_directory::ConfirmedBlock;
 use wildgate_node::NodeReport;
+use wildgate_scenario::Scenario;
+use wildgate_scenario::fault::FaultRecord;
 use wildgate_types::{Behavior, Digest, Height, Tuning, ValidatorIndex, View};
 
 use crate::DiskUsage;
-use crate::fault::FaultRecord;
 use crate::role::Role;
-use crate::scenario::Scenario;
 
 /// The response of `GET {control_url}/v1/network`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

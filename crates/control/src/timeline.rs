@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use wildgate_scenario::fault::{FaultId, FaultRecord, UnfiredFault, UpcomingFault};
 use wildgate_types::View;
 
 use crate::attribution::TestRun;
-use crate::fault::{Fault, FaultId, FaultRecord, UnfiredFault};
 use crate::role::Role;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -33,12 +33,6 @@ pub struct Timeline {
     /// The latest tests that have reported their keys, in order of their end.
     #[serde(default)]
     pub tests: Vec<TestRun>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct UpcomingFault {
-    pub fault: Fault,
-    pub start_ms: u64,
 }
 
 /// The blocks that were committed in one interval, and the write requests that were sent in it.

@@ -5,10 +5,8 @@ use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 use strum::VariantArray;
-use wildgate_control::{
-    Fault, FaultType, InitOptions, NetworkDescriptor, NetworkOptions, Preset, Scenario,
-    generate_scenario_schema, init_network,
-};
+use wildgate_control::{InitOptions, NetworkDescriptor, NetworkOptions, format_preset, init_network};
+use wildgate_scenario::{Fault, FaultType, Preset, Scenario, generate_scenario_schema};
 use wildgate_types::BeaconMode;
 
 const CLEAN_FILE: &str = r#"seed = 7
@@ -153,10 +151,10 @@ fn printed_preset_gives_the_same_scenario() {
     for (preset, seed, validators) in Preset::VARIANTS.iter().flat_map(list_cases) {
         let options =
             NetworkOptions { scenario: Some(preset.to_string()), seed, validators, ..Default::default() };
-        let text = preset.format_file(seed, validators).unwrap();
+        let text = format_preset(*preset, seed, validators).unwrap();
         assert_eq!(load_bytes(&text).unwrap(), options.create_scenario().unwrap(), "{text}");
     }
-    let text = Preset::AppSuite.format_file(None, None).unwrap();
+    let text = format_preset(Preset::AppSuite, None, None).unwrap();
     assert_eq!(load_bytes(format!("validators = 10\n{text}")).unwrap().hostile, Some(3));
     let error = load_bytes(text.replace("\"max\"", "\"most\"")).unwrap_err().to_string();
     assert!(error.contains(r#"`hostile` is "most"; expected a count of validators or "max""#), "{error}");
@@ -188,7 +186,7 @@ fn app_suite_varies_with_its_seed_and_prints_the_faults_of_that_seed() {
         let options =
             NetworkOptions { scenario: Some("app-suite".into()), seed: Some(seed), ..Default::default() };
         let scenario = options.create_scenario().unwrap();
-        assert_eq!(load_bytes(Preset::AppSuite.format_file(Some(seed), None).unwrap()).unwrap(), scenario);
+        assert_eq!(load_bytes(format_preset(Preset::AppSuite, Some(seed), None).unwrap()).unwrap(), scenario);
         distinct_faults.extend(scenario.faults.iter().rev().take(3).map(|fault| format!("{fault:?}")));
     }
     assert_eq!(distinct_faults.len(), 28);

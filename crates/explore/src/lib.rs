@@ -31,8 +31,8 @@ use futures::future::LocalBoxFuture;
 use itertools::Itertools;
 use tokio::time::Instant;
 pub use tokio_util::sync::CancellationToken;
-use wildgate_control::Scenario;
 use wildgate_report::Exploration;
+use wildgate_scenario::Scenario;
 
 pub use crate::options::ExploreOptions;
 use crate::profile::Profile;

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use wildgate_control::{NetworkOptions, Scenario, parse_duration};
+use wildgate_control::NetworkOptions;
+use wildgate_scenario::{Scenario, parse_duration};
 use wildgate_types::BeaconMode;
 
 const DEFAULT_VALIDATOR_COUNT: u16 = 4;

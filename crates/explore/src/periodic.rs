@@ -2,7 +2,7 @@
 //!
 //! Rounds on demand do not age, so only a periodic beacon shows an app a stale or an early round.
 
-use wildgate_control::{FaultFields, Scenario};
+use wildgate_scenario::{FaultFields, Scenario};
 use wildgate_types::BeaconMode;
 
 use crate::ExploreOptions;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
-use wildgate_control::parse_duration;
+use wildgate_scenario::parse_duration;
 use wildgate_trace::{Event, Node, Request};
 
 /// Further kinds and clients get no fault of their own.

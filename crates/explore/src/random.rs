@@ -4,7 +4,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
-use wildgate_control::{Role, Scenario};
+use wildgate_control::Role;
+use wildgate_scenario::Scenario;
 
 use crate::ExploreOptions;
 use crate::directed::{list_aimed_faults, list_broad_faults, list_long_actions};

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
-use wildgate_control::Scenario;
+use wildgate_scenario::Scenario;
 use wildgate_types::BeaconMode;
 
 use crate::failure::KnownOutput;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::{Value, json};
-use wildgate_control::{Fault, FaultFields, FaultType, Scenario, TimeSpan};
+use wildgate_scenario::{Fault, FaultFields, FaultType, Scenario, TimeSpan};
 use wildgate_types::BeaconMode;
 
 use crate::profile::{KindProfile, Profile};

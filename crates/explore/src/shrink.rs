@@ -6,8 +6,8 @@ use anyhow::Result;
 use futures::future::join_all;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use wildgate_control::{FaultFields, TimeSpan};
 use wildgate_report::FailureStatus;
+use wildgate_scenario::{FaultFields, TimeSpan};
 
 use crate::ExploreOptions;
 use crate::failure::Group;

@@ -8,13 +8,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
-use wildgate_control::access::parse_host;
 use wildgate_control::placement::select_bind_address;
 use wildgate_control::rendezvous::RendezvousAddress;
 use wildgate_control::settings::count_cores;
-use wildgate_control::{
-    LaunchOptions, LaunchedNetwork, StopScope, StopSignals, parse_duration, stop_network,
-};
+use wildgate_control::{LaunchOptions, LaunchedNetwork, StopScope, StopSignals, stop_network};
+use wildgate_scenario::parse_duration;
+use wildgate_scenario::parse_host;
 
 use crate::channel::{Channel, ChannelError};
 use crate::machine_directory::MachineDirectory;

@@ -15,7 +15,6 @@ use wildgate_control::launcher_pipe::{
 };
 use wildgate_control::lock::{DirectoryLock, acquire_lock, set_expired_lease};
 use wildgate_control::placement::{Placement, select_bind_address};
-use wildgate_control::plan::READY_TIMEOUT;
 use wildgate_control::rendezvous::{JOIN_TOKEN_VARIABLE, RendezvousAddress, RendezvousFile};
 use wildgate_control::snapshot::SnapshotFile;
 use wildgate_control::spread_network::{SpreadNetwork, create_spread_settings};
@@ -26,6 +25,7 @@ use wildgate_control::{
 use wildgate_directory::data_dir::{
     FORMAT_VERSION, open_log, remove_directory, remove_file, write_json, write_json_durably,
 };
+use wildgate_plan::READY_TIMEOUT;
 use wildgate_types::ByteArray;
 
 use crate::machine_directory::remove_network_files;

@@ -11,9 +11,9 @@ use anyhow::{Context, Result, bail, ensure};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::time::timeout;
-use wildgate_control::access::parse_host;
 use wildgate_control::placement::parse_loopback_address;
 use wildgate_control::spread_network::SpreadNetwork;
+use wildgate_scenario::parse_host;
 
 use crate::channel::{Channel, ChannelError, SILENCE_TIMEOUT};
 use crate::messages::{

@@ -7,9 +7,9 @@ use axum::http::header;
 use axum::routing::get;
 use serde_json::{Value, json};
 use strum::VariantArray;
-use wildgate_control::fault::DurationOrigin;
-use wildgate_control::timeline::UpcomingFault;
-use wildgate_control::{FaultFields, FaultRecord, FaultType, NetworkState, NodeState, Timeline};
+use wildgate_control::{NetworkState, NodeState, Timeline};
+use wildgate_scenario::fault::DurationOrigin;
+use wildgate_scenario::{FaultFields, FaultRecord, FaultType, UpcomingFault};
 use wildgate_types::Behavior;
 
 use crate::Sampler;

@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
+use wildgate_control::Role;
 use wildgate_control::timeline::{Outage, OutageCause, Sample};
-use wildgate_control::{FaultType, Role};
+use wildgate_scenario::FaultType;
 use wildgate_types::BeaconMode;
 
 use crate::format::{format_count, format_nodes};
@@ -226,8 +227,9 @@ pub(crate) fn list_events(history: &RunHistory, now_ms: u64) -> Vec<TimelineEven
 
 #[cfg(test)]
 mod tests {
-    use wildgate_control::{Effect, Timeline};
+    use wildgate_control::Timeline;
     use wildgate_directives::RequestAction;
+    use wildgate_scenario::Effect;
 
     use super::*;
     use crate::fixtures::{create_fault, create_request_fault, create_timeline};

@@ -4,11 +4,10 @@ use std::ops::Range;
 
 use wildgate_api::activity::SelectedRequest;
 use wildgate_control::timeline::Sample;
-use wildgate_control::{
-    Effect, Fault, FaultRecord, NetworkState, NodeState, ProcessState, Role, Selector, Timeline,
-};
+use wildgate_control::{NetworkState, NodeState, ProcessState, Role, Timeline};
 use wildgate_directives::RequestAction;
 use wildgate_node::NodeReport;
+use wildgate_scenario::{Effect, Fault, FaultRecord, Selector};
 use wildgate_types::Tuning;
 
 fn create_nodes(role: Role, count: u16) -> Vec<NodeState> {

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use wildgate_control::timeline::OutageCause;
-use wildgate_control::{Effect, FaultRecord, NetworkState, Timeline};
+use wildgate_control::{NetworkState, Timeline};
 use wildgate_directives::{RequestAction, RequestFilter, RequestLimit};
+use wildgate_scenario::{Effect, FaultRecord};
 
 use crate::Verdict;
 use crate::events::describe_outage;

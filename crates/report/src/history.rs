@@ -7,8 +7,9 @@ use std::time::Duration;
 use serde::Serialize;
 use wildgate_api::activity::SelectedRequest;
 use wildgate_control::timeline::{LeaderTurn, Outage, OutageCause, Sample};
-use wildgate_control::{Effect, FaultRecord, FaultType, Role, Timeline, UnfiredFault};
+use wildgate_control::{Role, Timeline};
 use wildgate_directives::{LossMode, RECEIPT_TIMEOUT, RequestAction};
+use wildgate_scenario::{Effect, FaultRecord, FaultType, UnfiredFault};
 use wildgate_types::{BeaconMode, Behavior};
 
 /// Times are in milliseconds since the network became ready.

@@ -72,9 +72,9 @@ pub(crate) fn list_spikes<'a>(history: &'a RunHistory, events: &'a [TimelineEven
 mod tests {
     use std::time::Duration;
 
-    use wildgate_control::Effect;
     use wildgate_control::timeline::LeaderTurn;
     use wildgate_directives::{LossMode, RequestAction};
+    use wildgate_scenario::Effect;
     use wildgate_types::Behavior;
 
     use super::*;

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use wildgate_api::activity::SelectedRequest;
+use wildgate_control::Role;
 use wildgate_control::attribution::TestRun;
-use wildgate_control::{FaultRecord, FaultType, Role, Scenario};
 use wildgate_findings::{Finding, escape_controls};
+use wildgate_scenario::{FaultRecord, FaultType, Scenario};
 
 /// Further requests and findings are only counted.
 const MAX_REQUEST_COUNT: usize = 40;

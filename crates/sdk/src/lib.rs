@@ -24,9 +24,10 @@ pub use wildgate_api::{
     Receipt, RecordProof, Status, verify_record_proof,
 };
 pub use wildgate_beacon::{DrandRound, DrawKind, DrawRequest};
-pub use wildgate_control::{Fault, FaultId, FaultRecord, LaunchOptions, NetworkOptions};
+pub use wildgate_control::{LaunchOptions, NetworkOptions};
 pub use wildgate_findings::{Finding, FindingName};
 pub use wildgate_payload::JsonText;
+pub use wildgate_scenario::{Fault, FaultId, FaultRecord};
 pub use wildgate_types::{BeaconMode, Genesis, Height, Position, Round};
 pub use write::{KeyHistory, WriteIdentity, derive_request_key, generate_idempotency_key};
 

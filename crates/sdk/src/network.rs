@@ -5,9 +5,8 @@ use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
-use wildgate_control::{
-    ControlClient, Fault, FaultId, FaultRecord, LaunchOptions, NetworkDescriptor, NetworkOptions,
-};
+use wildgate_control::{ControlClient, LaunchOptions, NetworkDescriptor, NetworkOptions};
+use wildgate_scenario::{Fault, FaultId, FaultRecord};
 
 use crate::endpoint::HttpEndpoint;
 use crate::{Client, Error, Finding, Round};

@@ -9,7 +9,8 @@ use wildgate_control::snapshot::{
     ChainLocation, RestoreSource, RestoreSummary, SnapshotFile, create_restored_network,
 };
 use wildgate_control::spread_network::SpreadNetwork;
-use wildgate_control::{DataDir, InitOptions, InitSummary, Role, Scenario, init_restored_network};
+use wildgate_control::{DataDir, InitOptions, InitSummary, Role, init_restored_network};
+use wildgate_scenario::Scenario;
 use wildgate_types::{Committee, Peer};
 
 use crate::file_chain::read_file_chain;

@@ -2,11 +2,12 @@
 
 use anyhow::{Result, bail, ensure};
 use rayon::prelude::*;
+use wildgate_control::ConfirmedBlock;
 use wildgate_control::history::MachineHistory;
 use wildgate_control::retention::RetentionIndex;
-use wildgate_control::{ConfirmedBlock, Scenario};
 use wildgate_directory::data_dir::DataDir;
 use wildgate_directory::receipt_file::read_receipt_blocks;
+use wildgate_scenario::Scenario;
 use wildgate_storage::{LOG_FILE_NAME, LogChain};
 use wildgate_types::{Committee, Height, History, Peer, Recovery};
 

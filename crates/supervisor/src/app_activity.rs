@@ -1,7 +1,7 @@
 //! Carries the nodes' counts of the app's requests into the fault plan and the fault log.
 
-use wildgate_control::plan::AppCounters;
 use wildgate_directives::format_request_counter;
+use wildgate_plan::AppCounters;
 
 use crate::State;
 

@@ -9,10 +9,10 @@ use axum::http::StatusCode;
 use serde_json::{Value, json};
 use wildgate_api::Problem;
 use wildgate_control::attribution::{TestResult, TestRun};
-use wildgate_control::fault::{Effect, FaultRecord};
 use wildgate_findings::Finding;
 use wildgate_node::get_unix_time_ms;
 use wildgate_report::describe_test;
+use wildgate_scenario::fault::{Effect, FaultRecord};
 use wildgate_trace::Event;
 
 use crate::Supervisor;

@@ -8,9 +8,10 @@ use axum::http::StatusCode;
 use serde::Deserialize;
 use serde_json::Value;
 use wildgate_api::Problem;
-use wildgate_control::fault::{Fault, FaultChange, FaultFields, FaultId, FaultRecord};
-use wildgate_control::{ProcessState, translate_type_names};
+use wildgate_control::ProcessState;
 use wildgate_directives::shared_counters::{CounterProposal, CounterResponse};
+use wildgate_scenario::fault::{Fault, FaultChange, FaultFields, FaultId, FaultRecord};
+use wildgate_scenario::translate_type_names;
 
 use crate::Supervisor;
 use crate::control::{SupervisorExtractor, create_problem, create_server_problem};

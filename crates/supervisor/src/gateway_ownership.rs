@@ -12,12 +12,12 @@ use axum::http::Method;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use wildgate_api::Problem;
-use wildgate_control::fault::Disk;
-use wildgate_control::plan::Adoption;
 use wildgate_control::state::ProcessState;
 use wildgate_directory::data_dir::{KeyFile, write_json_durably};
 use wildgate_directory::role::Role;
 use wildgate_node::SUPERSESSION_COUNTER;
+use wildgate_plan::Adoption;
+use wildgate_scenario::fault::Disk;
 
 use crate::Supervisor;
 use crate::control::{SupervisorExtractor, create_server_problem};

@@ -18,7 +18,6 @@ use wildgate_control::launcher_pipe::{
     LAUNCHER_CLOSE_TIMEOUT, LauncherPipe, leave_launcher_group, send_launch_result, send_to_launcher,
 };
 use wildgate_control::lock::{acquire_lock, set_expired_lease};
-use wildgate_control::plan::{FaultPlan, PersistentFaultState, READY_TIMEOUT};
 use wildgate_control::settings::Settings;
 use wildgate_control::signals::StopSignals;
 use wildgate_control::snapshot::{RestoreSummary, remove_interrupted_restore};
@@ -30,6 +29,7 @@ use wildgate_directory::data_dir::{
 use wildgate_directory::ownership::switch_to_network_owner;
 use wildgate_directory::role::Role;
 use wildgate_node::process_limits::{check_descriptor_limit, pin_to_cores};
+use wildgate_plan::{FaultPlan, PersistentFaultState, READY_TIMEOUT};
 use wildgate_snapshot::restore_network;
 use wildgate_types::Peer;
 

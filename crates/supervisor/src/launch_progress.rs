@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use wildgate_control::plan::READY_TIMEOUT;
+use wildgate_plan::READY_TIMEOUT;
 use wildgate_types::{Height, Peer};
 
 use crate::Supervisor;

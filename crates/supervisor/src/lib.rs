@@ -27,6 +27,7 @@ mod node;
 mod openapi;
 mod pair_keys;
 mod reconcile;
+mod replication;
 mod restored_machine;
 mod resume;
 mod retention;
@@ -48,11 +49,11 @@ use self::node::{NodeEnvironment, NodeHandle};
 
 use wildgate_control::addresses::NetworkAddresses;
 use wildgate_control::descriptor::NetworkDescriptor;
-use wildgate_control::fault::{FaultId, FaultRecord};
 use wildgate_control::history::MachineHistory;
-use wildgate_control::plan::{FaultPlan, PersistentFaultState};
 use wildgate_control::settings::Settings;
 use wildgate_directory::data_dir::DataDir;
+use wildgate_plan::{FaultPlan, PersistentFaultState};
+use wildgate_scenario::fault::{FaultId, FaultRecord};
 use wildgate_types::{Peer, Tuning};
 
 struct Supervisor {

@@ -5,11 +5,11 @@
 
 use anyhow::{Result, ensure};
 use wildgate_control::history::MachineHistory;
-use wildgate_control::plan::PersistentFaultState;
 use wildgate_control::settings::Settings;
 use wildgate_control::state::ProcessState;
 use wildgate_directory::data_dir::DataDir;
 use wildgate_directory::role::Role;
+use wildgate_plan::PersistentFaultState;
 use wildgate_types::Peer;
 
 use crate::{State, Supervisor};

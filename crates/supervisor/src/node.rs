@@ -13,7 +13,6 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, waitid};
 use serde::{Deserialize, Serialize};
 use tokio::process::{Child, Command};
 use tokio::sync::{Notify, watch};
-use wildgate_control::fault::Disk;
 use wildgate_control::lock::DirectoryLock;
 use wildgate_control::signals::signal_process_and_group;
 use wildgate_control::state::ProcessState;
@@ -29,6 +28,7 @@ use wildgate_directory::working_directory::expand_working_directory;
 use wildgate_node::heap::{TUNABLES_VARIABLE, build_heap_tunables};
 use wildgate_node::node_process::{Channel, NODE_COMMAND, NodeEvent, NodeLaunch, send_descriptors};
 use wildgate_node::{NodeConfig, NodeReport, STATE_LOSS_COUNTER, run_at_low_priority};
+use wildgate_scenario::fault::Disk;
 use wildgate_types::{Height, NodeKeys, Peer};
 
 use crate::gateway_files::prepare_start;

@@ -7,15 +7,15 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use futures::future::join_all;
 use wildgate_control::descriptor::NetworkDescriptor;
-use wildgate_control::fault::{Disk, FaultRecord};
 use wildgate_control::history::MachineHistory;
-use wildgate_control::plan::effects::{NodeEffects, compute_effects};
-use wildgate_control::plan::{FaultPlan, Timestamp};
 use wildgate_control::state::ProcessState;
 use wildgate_directives::AddressBook;
 use wildgate_directory::data_dir::{remove_file, write_json_durably};
 use wildgate_directory::role::Role;
 use wildgate_node::{NodeConfig, get_unix_time_ms};
+use wildgate_plan::effects::{NodeEffects, compute_effects};
+use wildgate_plan::{FaultPlan, Timestamp};
+use wildgate_scenario::fault::{Disk, FaultRecord};
 use wildgate_types::{Height, NodeKeys, Peer, ValidatorIndex};
 
 use crate::controller::compute_silence_timeout;

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use wildgate_control::fault::{FaultRecord, FaultType};
 use wildgate_control::state::{NetworkState, NodeState, ProcessState};
 use wildgate_directory::role::Role;
+use wildgate_scenario::fault::{FaultRecord, FaultType};
 use wildgate_types::Peer;
 
 use crate::node::NodeStatus;

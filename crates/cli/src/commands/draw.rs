@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::ArgGroup;
-use wildgate_control::parse_duration;
+use wildgate_scenario::parse_duration;
 use wildgate_sdk::{
     Client, Draw, DrawKind, Position, Record, Round, WriteIdentity, generate_idempotency_key,
 };

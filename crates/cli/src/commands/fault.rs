@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use wildgate_control::{Fault, FaultFields};
+use wildgate_scenario::{Fault, FaultFields};
 
 use crate::arguments::TargetArguments;
 use crate::output::OutputArguments;

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use serde_json::json;
-use wildgate_control::FaultId;
+use wildgate_scenario::FaultId;
 
 use crate::arguments::TargetArguments;
 use crate::output::OutputArguments;

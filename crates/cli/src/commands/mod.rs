@@ -171,7 +171,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Init(arguments) => init::run_init(arguments),
         Command::AdoptGateway(arguments) => block_on(adopt_gateway::run_adopt_gateway(arguments)),
         Command::Scenario(arguments) => scenario::print_scenario(&arguments),
-        Command::Schema => crate::output::print_text(&wildgate_control::generate_scenario_schema()),
+        Command::Schema => crate::output::print_text(&wildgate_scenario::generate_scenario_schema()),
         Command::Completions(arguments) => completions::print_completions(&arguments),
 
         Command::MarkdownHelp => {

@@ -3,7 +3,8 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use wildgate_control::Preset;
+use wildgate_control::format_preset;
+use wildgate_scenario::Preset;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -18,5 +19,5 @@ pub struct Arguments {
 }
 
 pub fn print_scenario(arguments: &Arguments) -> Result<ExitCode> {
-    crate::output::print_text(&arguments.preset.format_file(arguments.seed, arguments.validators)?)
+    crate::output::print_text(&format_preset(arguments.preset, arguments.seed, arguments.validators)?)
 }

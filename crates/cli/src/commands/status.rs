@@ -5,7 +5,8 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use wildgate_control::{ControlClient, NetworkState, NodeState, ProcessState, parse_duration};
+use wildgate_control::{ControlClient, NetworkState, NodeState, ProcessState};
+use wildgate_scenario::parse_duration;
 
 use crate::arguments::TargetArguments;
 use crate::output::OutputArguments;

@@ -165,7 +165,7 @@ fn faults_on_nodes_start_at_their_writes_which_wait_for_them() {
             .get_state()
             .faults
             .iter()
-            .any(|record| record.fault.get_type() == wildgate_control::FaultType::Pause)
+            .any(|record| record.fault.get_type() == wildgate_scenario::FaultType::Pause)
     });
     assert_eq!([attempt_write(&network, "first", &bet), attempt_write(&network, "second", &bet)], [200, 0]);
     let readiness_url = network.read_descriptor().gateway_url + "/readyz";

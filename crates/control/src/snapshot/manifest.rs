@@ -11,16 +11,16 @@ use wildgate_directory::data_dir::{
     CLOCK_FILE_NAME, DataDir, KeyFile, ignore_not_found, is_present, list_directory, read_versioned_json,
     replace_contents,
 };
+use wildgate_plan::{FaultPlan, PersistentFaultState};
+use wildgate_scenario::Scenario;
 use wildgate_types::{Behavior, Genesis, Height, Peer};
 
 use crate::descriptor::NetworkDescriptor;
 use crate::history::MachineHistory;
 use crate::network_options::NetworkOptions;
-use crate::plan::{FaultPlan, PersistentFaultState};
 use crate::rendezvous::RendezvousFile;
 use crate::retention::{AuditedPrefix, RetentionIndex};
 use crate::role::Role;
-use crate::scenario::Scenario;
 use crate::settings::Settings;
 
 /// Returns the `NodeFiles` of the machine that is asked.

@@ -10,11 +10,11 @@ use wildgate_directory::data_dir::{
     DataDir, fsync_paths, is_present, read_versioned_json, remove_empty_directory, remove_file,
     write_json_durably,
 };
+use wildgate_scenario::Scenario;
 
 use super::SnapshotManifest;
 use crate::history::MachineHistory;
 use crate::placement::Placement;
-use crate::scenario::Scenario;
 use crate::settings::Settings;
 
 pub(crate) fn check_restore_target(target: &DataDir) -> Result<()> {

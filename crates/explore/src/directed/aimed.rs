@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use serde_json::{Value, json};
-use wildgate_control::FaultFields;
+use wildgate_scenario::FaultFields;
 
 use super::actions::*;
 use crate::profile::Profile;

@@ -1,7 +1,8 @@
 //! The short faults on the first requests of each key, and on the nodes that the app calls.
 
 use serde_json::{Value, json};
-use wildgate_control::{FaultFields, Role, Scenario};
+use wildgate_control::Role;
+use wildgate_scenario::{FaultFields, Scenario};
 use wildgate_types::BeaconMode;
 
 use super::actions::*;

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use wildgate_control::{FaultFields, Role, Scenario, TimeSpan};
+use wildgate_control::Role;
+use wildgate_scenario::{FaultFields, Scenario, TimeSpan};
 use wildgate_types::BeaconMode;
 
 use super::aimed::{merge_evenly, sample_indexes};

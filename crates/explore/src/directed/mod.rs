@@ -15,7 +15,7 @@ mod tests {
     use std::time::Duration;
 
     use itertools::Itertools;
-    use wildgate_control::{Fault, FaultFields, FaultType, Scenario};
+    use wildgate_scenario::{Fault, FaultFields, FaultType, Scenario};
     use wildgate_types::BeaconMode;
 
     use super::*;

@@ -1,9 +1,9 @@
 use proptest::prelude::*;
 use serde_json::{Value, json};
 use wildgate_control::timeline::Outage;
-use wildgate_control::{Effect, UnfiredFault};
 use wildgate_directives::RequestAction;
 use wildgate_findings::{Finding, FindingName};
+use wildgate_scenario::{Effect, UnfiredFault};
 
 use super::Verdict::{Failed, Inconclusive, Passed};
 use super::*;

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wildgate_control::timeline::{Outage, OutageCause};
-use wildgate_control::{FaultType, NetworkState, NodeState, ProcessState, Role};
+use wildgate_control::{NetworkState, NodeState, ProcessState, Role};
+use wildgate_scenario::FaultType;
 use wildgate_types::{Behavior, compute_fault_limit};
 
 const MAX_OUTAGE_COUNT: usize = 4_000;
@@ -107,7 +108,7 @@ pub(super) fn update_outages(outages: &mut Vec<Outage>, state: &NetworkState, no
 
 #[cfg(test)]
 mod tests {
-    use wildgate_control::{Disk, Effect};
+    use wildgate_scenario::{Disk, Effect};
 
     use super::*;
     use crate::fixtures::{create_fault, create_state};

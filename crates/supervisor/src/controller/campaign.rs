@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use tokio::time::Instant;
-use wildgate_control::plan::{FaultPlan, PersistentFaultState};
-use wildgate_control::replication::{Epoch, Phase, Proposer, Version, VoteWeights};
+use wildgate_plan::{FaultPlan, PersistentFaultState};
 
 use super::messages::{Announcement, ExchangeRequest, Vote};
+use crate::replication::{Epoch, Phase, Proposer, Version, VoteWeights};
 use crate::{NetworkClock, State, Supervisor};
 
 /// See `Proposer::get_step`.

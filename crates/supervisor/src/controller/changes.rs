@@ -7,15 +7,15 @@ use axum::http::StatusCode;
 use tokio::time::Instant;
 use wildgate_api::Problem;
 use wildgate_control::ProcessState;
-use wildgate_control::plan::{FaultPlan, Timestamp};
-use wildgate_control::replication::Version;
 use wildgate_node::get_unix_time_ms;
+use wildgate_plan::{FaultPlan, Timestamp};
 
 use super::compute_silence_timeout;
 use super::forwarding::create_minority_problem;
 use super::links::RemoteMachine;
 use crate::control::create_server_problem;
 use crate::node::NodeStatus;
+use crate::replication::Version;
 use crate::{State, Supervisor};
 
 /// How long a command waits for a slow machine's statuses, and for a machine that was unreachable before.

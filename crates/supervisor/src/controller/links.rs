@@ -11,7 +11,6 @@ use anyhow::Result;
 use tokio::sync::Notify;
 use tokio::time::{Instant, MissedTickBehavior};
 use wildgate_control::control_client::create_persistent_client;
-use wildgate_control::replication::{Phase, Version};
 use wildgate_control::settings::Settings;
 use wildgate_control::state::ProcessState;
 use wildgate_directory::role::Role;
@@ -21,6 +20,7 @@ use super::campaign::{Campaign, ProposerStep};
 use super::messages::{Announcement, EXCHANGE_PATH, ExchangeRequest, ExchangeResponse, Progress};
 use super::{compute_heartbeat_interval, compute_silence_timeout};
 use crate::node::NodeStatus;
+use crate::replication::{Phase, Version};
 use crate::{State, Supervisor};
 
 /// Longer than a small network's silence timeout, so that a slow link still delivers its statuses.

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use wildgate_control::history::Incarnation;
-use wildgate_control::plan::{FaultPlan, PersistentFaultState};
-use wildgate_control::replication::{Request, Response, Version, VoterId};
+use wildgate_plan::{FaultPlan, PersistentFaultState};
 use wildgate_types::{Height, Peer};
 
 use crate::node::NodeStatus;
+use crate::replication::{Request, Response, Version, VoterId};
 
 pub(super) const EXCHANGE_PATH: &str = "/v1/machine/exchange";
 /// A `GET` returns the index of the controller, or null. A `POST` takes an `Announcement`.

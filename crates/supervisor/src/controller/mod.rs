@@ -1,4 +1,4 @@
-//! Keeps one fault plan on all machines of a network, with the protocol of [`wildgate_control::replication`].
+//! Keeps one fault plan on all machines of a network, with the protocol of [`crate::replication`].
 //!
 //! One machine is the controller. It alone changes the plan, runs the schedule and collects the nodes' statuses.
 //! Every machine applies only committed plans, and ends expired faults itself. A network on one machine runs the same
@@ -24,8 +24,9 @@ use anyhow::Result;
 use axum::Router;
 use axum::routing::{get, post};
 use tokio::time::Instant;
-use wildgate_control::replication::Phase;
 use wildgate_control::settings::Settings;
+
+use crate::replication::Phase;
 
 pub(crate) use self::forwarding::forward_to_controller;
 pub(crate) use self::links::MachineLinks;

@@ -8,10 +8,9 @@ use anyhow::Result;
 use axum::Json;
 use tokio::time::Instant;
 use wildgate_control::history::MachineHistory;
-use wildgate_control::plan::{FaultPlan, PersistentFaultState};
-use wildgate_control::replication::{Acceptor, Proposal, Request, Response, Version};
 use wildgate_control::settings::Settings;
 use wildgate_directory::data_dir::DataDir;
+use wildgate_plan::{FaultPlan, PersistentFaultState};
 use wildgate_types::Peer;
 
 use super::messages::{ExchangeRequest, ExchangeResponse, Progress, Vote};
@@ -19,6 +18,7 @@ use super::replica_file::ReplicaFile;
 use super::{compute_heartbeat_interval, compute_silence_timeout};
 use crate::control::SupervisorExtractor;
 use crate::node::NodeStatus;
+use crate::replication::{Acceptor, Proposal, Request, Response, Version};
 use crate::{NetworkClock, State, Supervisor};
 
 /// How long a response waits for the nodes to acknowledge their directives. The next request waits behind it.

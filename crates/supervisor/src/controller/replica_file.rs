@@ -11,10 +11,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use wildgate_control::history::Incarnation;
-use wildgate_control::plan::FaultPlan;
-use wildgate_control::replication::Acceptor;
 use wildgate_directory::data_dir::{DataDir, ignore_not_found, replace_contents};
+use wildgate_plan::FaultPlan;
 use wildgate_types::hash_parts;
+
+use crate::replication::Acceptor;
 
 /// Holds about 150 faults. A larger plan extends its file.
 const RESERVED_BYTES: usize = 64 << 10;

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use schemars::JsonSchema;
 use wildgate_api::activity::SelectedRequest;
-use wildgate_control::fault::FaultFields;
+use wildgate_scenario::fault::FaultFields;
 
 #[derive(JsonSchema)]
 #[schemars(rename = "Problem")]

@@ -10,8 +10,8 @@ use wildgate_api::{
     FORCED_DRAWS_PATH, ForcedDrawReceipt, ForcedDrawRequest, PROBLEM_CONTENT_TYPE, ROUNDS_PATH, RoundReceipt,
 };
 use wildgate_control::attribution::TestResult;
-use wildgate_control::fault::FaultFields;
 use wildgate_findings::FindingList;
+use wildgate_scenario::fault::FaultFields;
 
 /// Turns a union of constants into an `enum`, and any other union into a value of any type.
 fn flatten_union(schema: &mut Schema) {

@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use tokio::process::Command;
 use tokio::task::spawn_blocking;
-use wildgate_control::Scenario;
 use wildgate_control::retention::{
     AUDIT_PREFIX_COMMAND, AuditedPrefix, PrefixRequest, RetentionIndex, RetentionState,
 };
@@ -22,6 +21,7 @@ use wildgate_directory::disk_space::measure_directory;
 use wildgate_directory::ownership::execute_as_root;
 use wildgate_directory::role::Role;
 use wildgate_node::run_at_low_priority;
+use wildgate_scenario::Scenario;
 use wildgate_storage::list_segment_files;
 use wildgate_types::{Height, KeptDraw, Peer, Retention};
 

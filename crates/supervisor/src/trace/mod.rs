@@ -18,14 +18,15 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
+use wildgate_control::Role;
 use wildgate_control::lock::DirectoryLock;
 use wildgate_control::settings::Settings;
-use wildgate_control::{Effect, FaultRecord, Role};
 use wildgate_directory::data_dir::DataDir;
 use wildgate_findings::Checker;
 use wildgate_node::heap::trim_heap;
 use wildgate_node::tracer::get_monotonic_time_us;
 use wildgate_node::{ThreadPriority, get_unix_time_ms, run_at_priority};
+use wildgate_scenario::{Effect, FaultRecord};
 use wildgate_trace::{Event, FaultEffect, FaultId, Node};
 
 use self::collected::{CollectedTrace, MachineLayout, MachinePage};
@@ -91,7 +92,7 @@ impl TraceCollector {
         let checker = Checker::new(scenario.findings.clone(), scenario.get_fault_limit());
         let checker = if scenario.retain.is_some() { checker.with_bounded_history() } else { checker };
         let max_bytes =
-            scenario.get_retain_share(wildgate_control::retention::SEGMENT_SHARE_DIVISOR).unwrap_or(u64::MAX);
+            scenario.get_retain_share(wildgate_scenario::SEGMENT_SHARE_DIVISOR).unwrap_or(u64::MAX);
         let store = TraceStore::new(
             data_dir.get_trace_dir(),
             scenario.findings.trace_limit.as_u64().min(max_bytes),
