@@ -36,6 +36,7 @@ mod state;
 mod stored_draws;
 mod test_controls;
 mod trusted;
+mod wakeup_coalescer;
 mod write_route;
 mod write_table;
 mod write_trace;
@@ -70,7 +71,7 @@ use wildgate_types::{Block, Peer};
 
 use crate::activity::ActivityLog;
 use crate::admission::WriteAdmitter;
-use crate::http_threads::start_http_threads;
+use crate::http_threads::{start_http_threads, unpark_at_commits};
 use crate::indexer::Indexer;
 use crate::label_index::LabelIndex;
 use crate::lease::WriteRouter;
@@ -106,7 +107,7 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
     let validator_addresses =
         config.addresses.validators.iter().map(|address| address.http.clone()).collect();
     start_blocking_thread(&Handle::current());
-    let http_runtimes = start_http_threads(core_count)?;
+    let (http_runtimes, http_threads) = start_http_threads(core_count, config.tuning.block_interval)?;
     http_runtimes.iter().for_each(|runtime| drop(runtime.spawn(wildgate_http::detect_suspensions())));
     let read_limits = start_read_runtimes(core_count)?;
     let data_dir = config.data_dir.clone();
@@ -152,6 +153,7 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
         .merge(test_controls::build_router(gateway.clone(), access.control_token.clone()))
         .merge(lease::build_router(gateway.writes.clone(), access.control_token.as_deref()));
 
+    tokio::spawn(unpark_at_commits(http_threads, gateway.chain_index.watch_commits()));
     tokio::spawn(maintenance::publish_confirmations(gateway.clone(), context.confirmed, data_dir));
     // Each commit wakes it, which costs a system call unless it is on the client's thread.
     let supersession = maintenance::stop_reads_when_superseded(gateway.clone());
@@ -332,6 +334,7 @@ async fn run_tasks(
         if request.extensions().get::<WaitingRequest>().is_some() {
             return write_route::trace_waiting_write(write_gateway.clone(), request).boxed().left_future();
         }
+        wakeup_coalescer::count_write();
         let answer = write_route::post_records(State(write_gateway.clone()), request);
         write_gateway.activity.clone().record_write(answer.map(IntoResponse::into_response)).right_future()
     };

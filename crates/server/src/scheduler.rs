@@ -92,7 +92,9 @@ impl ReadScheduler {
             read.await
         }
         .remote_handle();
-        self.get_runtime(region).spawn(task);
+        // A gateway's HTTP thread may be parked, instead of waiting in its runtime.
+        let caller = std::thread::current();
+        self.get_runtime(region).spawn(task.map(move |()| caller.unpark()));
         result
     }
 }
