@@ -71,6 +71,11 @@ impl LabelFilter {
         self.labels.iter().flatten().map(Vec::as_slice)
     }
 
+    /// The start of the label of a matching record's key, unless the filter has the whole key.
+    pub fn get_key_prefix(&self) -> Option<&[u8]> {
+        self.key_prefix.as_deref().filter(|_| self.labels[1].is_none())
+    }
+
     /// The labels and the [indexed prefix](list_indexed_prefixes) that a matching record has.
     pub fn list_index_terms(&self) -> impl Iterator<Item = &[u8]> {
         let prefix = self.key_prefix.as_deref().and_then(|prefix| list_indexed_prefixes(prefix).last());

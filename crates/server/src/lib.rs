@@ -5,6 +5,7 @@ mod batch_cache;
 mod descending_scan;
 mod drand;
 mod index;
+mod key_order;
 mod label_table;
 mod loaded_batch;
 mod openapi;

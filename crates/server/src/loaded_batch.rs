@@ -8,10 +8,13 @@ use wildgate_payload::{DecodedBatch, LabelFilter};
 use wildgate_types::merkle::MerkleTree;
 use wildgate_types::{Digest, Height, Position};
 
+use crate::key_order::{KeyOrder, ORDER_BYTES_PER_RECORD};
 use crate::label_table::{LabelTable, TABLE_BYTES_PER_RECORD};
 
-/// Building a batch's label table takes about as long as this many searches of its text.
+/// Building a batch's label table or key order takes about as long as this many searches of its text.
 const MAX_TEXT_SEARCH_COUNT: usize = 4;
+/// If one in this many records has a prefix, a search of the text finds them as fast as sorting their indexes does.
+const MIN_PREFIX_SELECTIVITY: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum EntryKind {
@@ -25,6 +28,8 @@ pub(crate) struct LoadedBatch {
     pub records: Arc<DecodedBatch>,
     search_count: AtomicUsize,
     label_table: OnceLock<LabelTable>,
+    prefix_search_count: AtomicUsize,
+    key_order: OnceLock<KeyOrder>,
     tree: OnceLock<MerkleTree>,
 }
 
@@ -36,15 +41,18 @@ impl LoadedBatch {
             records,
             search_count: AtomicUsize::new(0),
             label_table: OnceLock::new(),
+            prefix_search_count: AtomicUsize::new(0),
+            key_order: OnceLock::new(),
             tree: OnceLock::new(),
         }
     }
 
-    /// Includes the label table, whether or not it is built.
+    /// Includes the label table and the key order, whether or not they are built.
     pub fn count_bytes(&self) -> usize {
         let tree_bytes_per_record = self.tree.get().map_or(0, |_| 2 * size_of::<Digest>());
         self.records.count_bytes()
-            + self.records.count_records() * (TABLE_BYTES_PER_RECORD + tree_bytes_per_record)
+            + self.records.count_records()
+                * (TABLE_BYTES_PER_RECORD + ORDER_BYTES_PER_RECORD + tree_bytes_per_record)
     }
 
     /// The Merkle path of the record at `index`. The first call hashes the whole batch.
@@ -77,7 +85,12 @@ impl LoadedBatch {
             |&index: &usize| self.records.get_record(index).is_some_and(|text| filter.is_match(text));
         if kind == EntryKind::Draw {
             let indexes = self.records.list_draw_indexes().filter(move |&index| index >= first_index);
-            return Either::Left(indexes.filter(is_match));
+            return Either::Left(Either::Left(indexes).filter(is_match));
+        }
+        if let Some(indexes) =
+            filter.get_key_prefix().and_then(|prefix| self.search_prefix(prefix, first_index))
+        {
+            return Either::Left(Either::Right(indexes.into_iter()).filter(is_match));
         }
         let label = filter.list_labels().last();
         if label.is_some() {
@@ -91,10 +104,65 @@ impl LoadedBatch {
         })
     }
 
+    /// The ascending indexes from `first_index` on whose key's label starts with `prefix`; `None` if a search of the
+    /// text is as fast.
+    fn search_prefix(&self, prefix: &[u8], first_index: usize) -> Option<Vec<usize>> {
+        if self.prefix_search_count.fetch_add(1, Ordering::Relaxed) < MAX_TEXT_SEARCH_COUNT {
+            return None;
+        }
+        let indexes =
+            self.key_order.get_or_init(|| KeyOrder::new(&self.records)).find_records(&self.records, prefix);
+        (indexes.len() * MIN_PREFIX_SELECTIVITY <= self.records.count_records()).then(|| {
+            let indexes = indexes.iter().map(|&index| index as usize);
+            let mut indexes = Vec::from_iter(indexes.filter(|&index| index >= first_index));
+            indexes.sort_unstable();
+            indexes
+        })
+    }
+
     /// Builds the label table if it pays for `search_count` searches.
     pub fn prepare_searches(&self, search_count: usize) {
         if search_count > MAX_TEXT_SEARCH_COUNT {
             self.label_table.get_or_init(|| LabelTable::new(&self.records));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::seq::IndexedRandom;
+    use rand::{Rng, SeedableRng};
+    use serde_json::json;
+
+    use super::*;
+    use crate::test_log::TestLog;
+
+    #[tokio::test]
+    async fn repeated_prefix_searches_use_the_key_order_and_find_every_match() {
+        let ((log, reader), mut rng) = (TestLog::create_reader(), rand::rngs::SmallRng::seed_from_u64(1));
+        let mut create_text = |max_length| {
+            let length = rng.random_range(0..=max_length);
+            String::from_iter((0..length).map(|_| ['a', '!', '/', '"', '\\', 'é'].choose(&mut rng).unwrap()))
+        };
+        let keys = Vec::from_iter((0..500).map(|index| (index % 9 > 0).then(|| create_text(4))));
+        let get_kind = |index: usize| ["bet", "deal"][index % 2];
+        let create_record =
+            |(index, key)| json!({"kind": get_kind(index), "key": key, "data": 0}).to_string();
+        log.append_batch(keys.iter().enumerate().map(create_record));
+        let batch = reader.load_batch_at(Position(0)).await.ok().unwrap();
+        for first_index in 0..keys.len() {
+            let (prefix, kind) = (create_text(3), (first_index % 3 == 0).then_some("bet"));
+            let is_match = |&index: &usize| {
+                keys[index].as_ref().is_some_and(|key| key.starts_with(&prefix))
+                    && kind.is_none_or(|kind| kind == get_kind(index))
+            };
+            let filter = LabelFilter::new(kind, None).with_key_prefix(Some(&prefix));
+            let indexes = batch.list_matches(Position(first_index as u64), EntryKind::Record, &filter);
+            assert!(
+                indexes.eq((first_index..keys.len()).filter(is_match)),
+                "prefix={prefix:?}, kind={kind:?}"
+            );
+        }
+        assert!(batch.key_order.get().is_some());
     }
 }
