@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use wildgate_control::history::MachineHistory;
 use wildgate_control::{ConfirmedBlock, ControlClient, DataDir, NetworkDescriptor};
+use wildgate_types::counts::format_count;
 
 use crate::Promise;
 use crate::chain::VerifiedChain;
@@ -47,8 +48,9 @@ pub(crate) fn check_confirmations(
     let Some(ConfirmedBlock { height, hash, record_count }) = blocks.iter().find(is_lost) else {
         return Ok(());
     };
+    let records = format_count(*record_count, "record");
     let detail = format!(
-        "confirmed records are lost: a gateway verified {record_count} records up to block {hash} at height \
+        "confirmed records are lost: a gateway verified {records} up to block {hash} at height \
          {height}, and the log no longer has that block"
     );
     Err(AuditError::Violation(Promise::Durable, detail))

@@ -17,6 +17,7 @@ use wildgate_control::{DataDir, NetworkDescriptor};
 use wildgate_directory::receipt_file::{has_last_receipt, read_receipt_height};
 use wildgate_payload::restore_payload;
 use wildgate_storage::{LogChain, LogReader, StorageError};
+use wildgate_types::counts::format_count;
 use wildgate_types::{
     BatchHeader, Blob, Block, BlockData, CommitProof, Committee, Digest, Height, History, Peer, ProducerId,
     Recovery, ValidatorIndex,
@@ -73,7 +74,9 @@ fn describe_damage(NodeLog { owner, reader }: &NodeLog) -> Option<String> {
     match (damage.corrupt_offset, damage.damaged_data_count) {
         (Some(offset), _) => Some(format!("the log of {owner} is corrupt from byte {offset}")),
         (None, 0) => None,
-        (None, count) => Some(format!("the log of {owner} has damaged data for {count} blocks")),
+        (None, count) => {
+            Some(format!("the log of {owner} has damaged data for {}", format_count(count as u64, "block")))
+        }
     }
 }
 

@@ -10,6 +10,7 @@ use wildgate_directives::{RequestAction, RequestFilter, RequestLimit, format_req
 use wildgate_directory::role::Role;
 use wildgate_scenario::Scenario;
 use wildgate_scenario::fault::{Effect, Fault, Selector};
+use wildgate_types::counts::format_count;
 
 use super::{AppCounters, FaultPlan, Timestamp};
 
@@ -21,7 +22,7 @@ impl FaultPlan {
         let mut write_numbers = BTreeSet::new();
         for entry in &mut self.schedule {
             let Some(write_number) = entry.fault.at_write else { continue };
-            entry.explain_unfired(format!("the app sent fewer than {write_number} writes"));
+            entry.explain_unfired(format!("the app sent fewer than {}", format_count(write_number, "write")));
             write_numbers.insert(write_number);
         }
         // A write that one trigger selects is not counted by those after it.

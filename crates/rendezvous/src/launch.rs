@@ -27,6 +27,7 @@ use wildgate_directory::data_dir::{
 };
 use wildgate_plan::READY_TIMEOUT;
 use wildgate_types::ByteArray;
+use wildgate_types::counts::{format_count, select_form};
 
 use crate::machine_directory::remove_network_files;
 use crate::nomad::NomadJob;
@@ -217,7 +218,12 @@ async fn wait_until_ready(descriptor: &NetworkDescriptor) -> Result<NetworkState
                 if pending.len() < min_pending_count {
                     (min_pending_count, progress_time) = (pending.len(), start_time);
                 }
-                format!("{} nodes are pending: {}", pending.len(), format_list(&pending))
+                format!(
+                    "{} {} pending: {}",
+                    pending.len(),
+                    select_form(pending.len() as u64, "node is", "nodes are"),
+                    format_list(&pending)
+                )
             }
             Err(error) => format!("{error:#}"),
         };
@@ -251,7 +257,11 @@ impl Rendezvous {
 
     async fn launch_network(&mut self, stored_network: Option<SpreadNetwork>) -> Result<LaunchResponse> {
         let machine_count = self.request.machines.machine_count.context("the request has no machines")?;
-        send_notice(format!("wildgate: waiting for {machine_count} machines at {}", self.address));
+        send_notice(format!(
+            "wildgate: waiting for {} at {}",
+            format_count(machine_count as u64, "machine"),
+            self.address
+        ));
         let is_new = stored_network.is_none();
         let network = match stored_network {
             Some(network) => network,

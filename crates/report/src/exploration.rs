@@ -109,12 +109,12 @@ impl Exploration {
             (false, false) => "",
         };
         format!(
-            "{} reproduced in {}, with seed {}. {} of {} schedules ran.{remainder}",
+            "{} reproduced in {}, with seed {}. {} of {} ran.{remainder}",
             format_count(count as u64, "failure"),
             format_seconds(self.duration_ms),
             self.seed,
             self.searched_count,
-            self.schedule_count,
+            format_count(self.schedule_count as u64, "schedule"),
         )
     }
 

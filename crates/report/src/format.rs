@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 pub(crate) use wildgate_types::counts::format_count;
+use wildgate_types::counts::select_form;
 
 /// With one decimal, or two below a second.
 pub(crate) fn format_seconds(time_ms: u64) -> String {
@@ -22,7 +23,7 @@ pub(crate) fn format_nodes(role: &str, indexes: &BTreeSet<u16>) -> String {
         _ => range[0].to_string(),
     };
     let ranges: Vec<_> = indexes.chunk_by(|a, b| **a + 1 == **b).map(format_range).collect();
-    format!("{role}{} {}", if indexes.len() == 1 { "" } else { "s" }, ranges.join(", "))
+    format!("{role}{} {}", select_form(indexes.len() as u64, "", "s"), ranges.join(", "))
 }
 
 /// Whether XML 1.0 or HTML forbids `character` even as a reference.

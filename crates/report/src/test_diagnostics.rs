@@ -7,6 +7,7 @@ use wildgate_control::Role;
 use wildgate_control::attribution::TestRun;
 use wildgate_findings::{Finding, escape_controls};
 use wildgate_scenario::{FaultRecord, FaultType, Scenario};
+use wildgate_types::counts::format_count;
 
 /// Further requests and findings are only counted.
 const MAX_REQUEST_COUNT: usize = 40;
@@ -82,7 +83,10 @@ pub fn describe_test(
     }
     lines.extend(findings.iter().take(MAX_FINDING_COUNT).map(describe_finding));
     if findings.len() > MAX_FINDING_COUNT {
-        lines.push(format!("and {} more findings", findings.len() - MAX_FINDING_COUNT));
+        lines.push(format!(
+            "and {}",
+            format_count((findings.len() - MAX_FINDING_COUNT) as u64, "more finding")
+        ));
     }
     lines.join("\n")
 }

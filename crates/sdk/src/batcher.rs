@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use wildgate_api::Receipt;
 use wildgate_types::Position;
+use wildgate_types::counts::format_count;
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 
 use crate::{Client, Error, KeyHistory, Record, generate_idempotency_key};
@@ -104,8 +105,8 @@ async fn submit_entries(client: &Client, entries: &[QueuedRecord]) -> Result<Rec
                 *write = None;
             } else if !source.is_connect_error() {
                 tracing::warn!(
-                    "a request of {} records has no receipt yet, and is resent: {source}",
-                    records.len()
+                    "a request of {} has no receipt yet, and is resent: {source}",
+                    format_count(records.len() as u64, "record")
                 );
                 continue;
             }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use wildgate_api::{Problem, ProblemCode, Receipt};
+use wildgate_types::counts::format_count;
 use wildgate_types::{Position, Round};
 
 use crate::{Client, Record, WriteIdentity};
@@ -58,7 +59,7 @@ pub enum Error {
     #[error(transparent)]
     Batch(std::sync::Arc<Error>),
     /// In a `Batch`: the request's outcome is unknown, and the batcher has stopped.
-    #[error("the batcher has stopped at a request of {} records, which must be resent together", records.len())]
+    #[error("the batcher has stopped at a request of {}, which must be resent together", format_count(records.len() as u64, "record"))]
     UnresolvedBatch { records: Vec<Record>, source: Box<Error> },
     #[error("the batcher's task has ended")]
     BatcherClosed,

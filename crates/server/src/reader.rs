@@ -11,6 +11,7 @@ use tokio::sync::Semaphore;
 use wildgate_api::Problem;
 use wildgate_http::ResponseBudget;
 use wildgate_payload::MAX_EXCERPT_RECORD_COUNT;
+use wildgate_types::counts::format_count;
 use wildgate_types::{BatchHeader, Block, Height, Position, Span};
 
 use crate::batch_cache::{BatchCache, BatchLocation, BatchSlot};
@@ -244,7 +245,10 @@ impl ReadState {
     pub async fn locate_batch_at(&self, position: Position) -> Result<Arc<BatchSlot>, Problem> {
         self.locate_batch(position, EntryKind::Record).await?.ok_or_else(|| {
             let record_count = self.index.get_record_count();
-            let detail = format!("position {position} is not in the log, which has {record_count} records");
+            let detail = format!(
+                "position {position} is not in the log, which has {}",
+                format_count(record_count, "record")
+            );
             Problem::new(StatusCode::NOT_FOUND, detail)
         })
     }

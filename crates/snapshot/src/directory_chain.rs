@@ -6,6 +6,7 @@ use wildgate_control::retention::RetentionIndex;
 use wildgate_control::{ConfirmedBlock, NetworkDescriptor};
 use wildgate_directory::data_dir::DataDir;
 use wildgate_payload::restore_payload;
+use wildgate_types::counts::{format_count, select_form};
 use wildgate_types::{Blob, Block, BlockData, CommitProof, Height, History, Peer, QuorumCertificate};
 
 use crate::chain::{Chain, FullBlock};
@@ -157,9 +158,10 @@ impl StoredLogs {
                 list_confirmed_blocks(data_dir, &history)?.into_iter().max().filter(is_missing)
             {
                 bail!(
-                    "the network cannot recover: {} records were confirmed up to height {}, and the logs lack that block \
+                    "the network cannot recover: {} {} confirmed up to height {}, and the logs lack that block \
                      or records up to it",
-                    block.record_count,
+                    format_count(block.record_count, "record"),
+                    select_form(block.record_count, "was", "were"),
                     block.height
                 );
             }

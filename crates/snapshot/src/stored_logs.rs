@@ -9,6 +9,7 @@ use wildgate_directory::data_dir::DataDir;
 use wildgate_directory::receipt_file::read_receipt_blocks;
 use wildgate_scenario::Scenario;
 use wildgate_storage::{LOG_FILE_NAME, LogChain};
+use wildgate_types::counts::{format_count, select_form};
 use wildgate_types::{Committee, Height, History, Peer, Recovery};
 
 use crate::node_log::NodeLog;
@@ -131,8 +132,10 @@ impl StoredLogs {
         if let Some(ConfirmedBlock { height, record_count, .. }) =
             self.find_missing_block(confirmed_blocks.into_iter())
         {
+            let (records, verb) =
+                (format_count(record_count, "record"), select_form(record_count, "was", "were"));
             return Some(format!(
-                "{record_count} records were confirmed up to height {height}, and no validator's log has that block"
+                "{records} {verb} confirmed up to height {height}, and no validator's log has that block"
             ));
         }
         let (count, limit) = (self.count_validators_without_votes(history), self.committee.get_fault_limit());

@@ -32,6 +32,7 @@ use wildgate_node::process_limits::{check_descriptor_limit, pin_to_cores};
 use wildgate_plan::{FaultPlan, PersistentFaultState, READY_TIMEOUT};
 use wildgate_snapshot::restore_network;
 use wildgate_types::Peer;
+use wildgate_types::counts::select_form;
 
 use crate::controller::{MachineLinks, Replica};
 use crate::node::NodeEnvironment;
@@ -303,8 +304,9 @@ impl Supervisor {
             let pending = self.get_network_state().pending;
             let listed = pending[..pending.len().min(MAX_LISTED_PENDING_COUNT)].join("; ");
             bail!(
-                "the network was not ready after {READY_TIMEOUT:?} without progress; {} nodes are pending: {listed}",
-                pending.len()
+                "the network was not ready after {READY_TIMEOUT:?} without progress; {} {} pending: {listed}",
+                pending.len(),
+                select_form(pending.len() as u64, "node is", "nodes are")
             );
         }
         fsync.await??;

@@ -14,6 +14,7 @@ use wildgate_control::history::CONFIRMATIONS_PATH;
 use wildgate_directory::receipt_file::read_receipt_blocks;
 use wildgate_directory::role::Role;
 use wildgate_snapshot::find_missing_confirmation;
+use wildgate_types::counts::format_count;
 
 use crate::Supervisor;
 
@@ -57,8 +58,9 @@ impl Supervisor {
         if let Some(ConfirmedBlock { height, record_count, .. }) = missing_block.await?? {
             bail!(
                 "the network cannot recover: this directory is an earlier backup, which lacks block {height} of the \
-                 {record_count} records that a gateway has confirmed; restore every machine from its backup of the same \
-                 stop, or use `wildgate init --from SNAPSHOT`"
+                 {} that a gateway has confirmed; restore every machine from its backup of the same \
+                 stop, or use `wildgate init --from SNAPSHOT`",
+                format_count(record_count, "record")
             );
         }
         let state = &mut *self.state.lock();

@@ -153,7 +153,7 @@ def test_copy_of_a_running_network_starts_with_a_warning(tmp_path: Path) -> None
         shutil.copytree(network.data_dir, tmp_path / "copy", ignore=shutil.ignore_patterns("*partial"))
     with pytest.raises(WildgateError, match="wildgate up --from"):
         Network.attach(tmp_path / "copy")
-    with pytest.warns(RuntimeWarning, match="the first 1 records .* not proven complete"):
+    with pytest.warns(RuntimeWarning, match="the first 1 record of .* not proven complete"):
         Network.start(from_dir=tmp_path / "copy").close()
 
 

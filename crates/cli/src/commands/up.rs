@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use wildgate_control::{DiskUsage, LaunchOptions, LaunchedNetwork, NetworkDescriptor, StopSignals};
+use wildgate_types::counts::format_count;
 
 use crate::arguments::{DataDirArguments, LaunchArguments};
 use crate::blocking_stream::BlockingStream;
@@ -78,7 +79,9 @@ fn describe_network(
     let disk_line = disk.map_or(String::new(), |disk| format!("\n  Disk       {disk}"));
     let headline = match machines.len() {
         1 => "The network is ready".into(),
-        count if has_rendezvous => format!("The network is ready on {count} machines"),
+        count if has_rendezvous => {
+            format!("The network is ready on {}", format_count(count as u64, "machine"))
+        }
         count => format!("One of {count} machines has started (`wildgate status --wait 1m` waits for all)"),
     };
     format!(

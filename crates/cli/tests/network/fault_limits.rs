@@ -88,10 +88,10 @@ fn run_and_audit_fail_if_confirmed_records_are_lost() {
         rm -r validators && mv backup validators"#;
     let output = run_script(&network, &["--validators", "4"], &restore_disks.replace("SUBMIT", SUBMIT));
     assert_eq!(output.status.code(), Some(1));
-    expect_failure(output, "confirmed records are lost: a gateway verified 1 records");
+    expect_failure(output, "confirmed records are lost: a gateway verified 1 record up to");
 
     // No launch gives the positions to other records.
-    expect_failure(network.run_command(&["up", "--detach"]), "1 records were confirmed");
+    expect_failure(network.run_command(&["up", "--detach"]), "1 record was confirmed");
     let output = network.run_command(&["audit"]);
     assert_eq!(output.status.code(), Some(1));
     assert!(String::from_utf8_lossy(&output.stdout).contains("confirmed records are lost"));

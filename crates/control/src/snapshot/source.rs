@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use wildgate_directory::data_dir::DataDir;
+use wildgate_types::counts::{format_count, select_form};
 
 use super::{SnapshotFile, SnapshotManifest};
 use crate::lock::acquire_read_lock;
@@ -56,12 +57,13 @@ pub struct RestoreSummary {
 
 impl fmt::Display for RestoreSummary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (record_count, source) = (self.record_count, self.source.display());
+        let (records, source) = (format_count(self.record_count, "record"), self.source.display());
         match &self.incompleteness_cause {
-            None => write!(formatter, "wildgate: restored all {record_count} records of {source}"),
+            None => write!(formatter, "wildgate: restored all {records} of {source}"),
             Some(cause) => write!(
                 formatter,
-                "warning: restored the first {record_count} records of {source}, which are not proven complete: {cause}"
+                "warning: restored the first {records} of {source}, which {} not proven complete: {cause}",
+                select_form(self.record_count, "is", "are")
             ),
         }
     }

@@ -8,6 +8,7 @@ use serde::Deserialize;
 use serde_json::json;
 use wildgate_api::{Problem, Status};
 use wildgate_server::ReadCursor;
+use wildgate_types::counts::format_count;
 
 use super::reads::{DRAW_ROUTE, Page, ReadFaults, replace_parameter};
 use super::summary::RequestSummary;
@@ -40,8 +41,10 @@ impl ReadFaults {
             (.., Some(position))
                 if let Some((_, record_count)) = self.faults.select_horizon(request, position + 1) =>
             {
-                let detail =
-                    format!("position {position} is not in the log, which has {record_count} records");
+                let detail = format!(
+                    "position {position} is not in the log, which has {}",
+                    format_count(record_count, "record")
+                );
                 Problem::new(StatusCode::NOT_FOUND, detail).into_response()
             }
             _ => {
