@@ -4,7 +4,8 @@ use serde_json::json;
 use strum::VariantArray;
 use wildgate_types::Behavior;
 
-use crate::harness::{TestNetwork, wait_until};
+use crate::harness::TestNetwork;
+use crate::receipts::{assert_receipts_match_the_log, submit_until};
 
 fn read_counter(network: &TestNetwork, name: &str) -> u64 {
     network.get_state().validators[0].report.counters.get(name).copied().unwrap_or(0)
@@ -31,22 +32,10 @@ fn each_behavior_fires_and_every_receipt_matches_the_log() {
             _ => read_counter(&network, "views_led"),
         };
         let turn_count = count_turns();
-        wait_until(&format!("validator 0 has led and applied {behavior}"), || {
-            for _ in 0..4 {
-                receipts.push(network.submit_bet(&receipts.len().to_string()));
-            }
+        submit_until(&network, &mut receipts, &format!("validator 0 has led and applied {behavior}"), || {
             count_turns() > turn_count + 1 && read_counter(&network, &format!("behavior.{behavior}")) > 0
         });
         network.run_successfully(&["heal", &id.to_string()]);
     }
-    for (position, receipt) in receipts.iter().enumerate() {
-        let record = &network.get_json(&format!("/v1/records?from={position}&limit=1"))["records"][0];
-        assert_eq!(receipt["first_position"], position);
-        assert_eq!(
-            (&record["data"]["id"], &record["height"]),
-            (&json!(position.to_string()), &receipt["height"])
-        );
-    }
-    assert_eq!(network.get_json("/v1/status")["record_count"], receipts.len());
-    network.run_successfully(&["audit"]);
+    assert_receipts_match_the_log(&network, &receipts);
 }

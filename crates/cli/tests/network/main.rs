@@ -30,6 +30,7 @@ mod random_faults;
 mod read_api;
 mod read_lag;
 mod readers;
+mod receipts;
 mod recovery;
 mod relays;
 mod released_data;

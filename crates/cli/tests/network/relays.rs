@@ -1,8 +1,9 @@
 //! Networks of real processes with `[tuning] relays = true`.
 
-use serde_json::{Value, json};
+use serde_json::json;
 
-use crate::harness::{TestNetwork, wait_until};
+use crate::harness::TestNetwork;
+use crate::receipts::{assert_receipts_match_the_log, submit_until};
 
 const VALIDATOR_COUNT: usize = 16;
 
@@ -15,33 +16,6 @@ fn start_network() -> TestNetwork {
 /// The total of the validators.
 fn sum_counter(network: &TestNetwork, name: &str) -> u64 {
     network.get_state().validators.iter().filter_map(|node| node.report.counters.get(name)).sum()
-}
-
-/// Submits records until `is_done`, and appends their receipts.
-fn submit_until(
-    network: &TestNetwork,
-    receipts: &mut Vec<Value>,
-    description: &str,
-    is_done: impl Fn() -> bool,
-) {
-    wait_until(description, || {
-        for _ in 0..4 {
-            receipts.push(network.submit_bet(&receipts.len().to_string()));
-        }
-        is_done()
-    });
-}
-
-fn assert_receipts_match_the_log(network: &TestNetwork, receipts: &[Value]) {
-    for (position, receipt) in receipts.iter().enumerate() {
-        let record = &network.get_json(&format!("/v1/records?from={position}&limit=1"))["records"][0];
-        assert_eq!(receipt["first_position"], position);
-        assert_eq!(
-            (&record["data"]["id"], &record["height"]),
-            (&json!(position.to_string()), &receipt["height"])
-        );
-    }
-    network.run_successfully(&["audit"]);
 }
 
 #[test]
