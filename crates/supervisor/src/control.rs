@@ -135,7 +135,7 @@ async fn get_network(
     if query.as_deref() == Some("catch_up=true") {
         supervisor.start_catch_up().await.map_err(create_server_problem)?;
     }
-    Ok(Json(supervisor.get_network_state()))
+    Ok(Json(supervisor.read_network_state()))
 }
 
 async fn get_timeline(State(supervisor): SupervisorExtractor) -> Json<Timeline> {

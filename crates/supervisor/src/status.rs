@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use wildgate_control::state::{NetworkState, NodeState, ProcessState};
+use wildgate_directory::receipt_file::read_receipt_height;
 use wildgate_directory::role::Role;
 use wildgate_scenario::fault::{FaultRecord, FaultType};
 use wildgate_types::Peer;
@@ -137,6 +138,19 @@ impl Supervisor {
             retention: state.retention.describe_state(&self.get_settings().scenario),
             disk: *self.disk_usage.lock(),
         }
+    }
+
+    /// Like `get_network_state`, with a height that is at least that of each receipt of this machine's gateways. Nodes
+    /// report their heights up to a second late, whereas a gateway writes its file before the receipts.
+    pub(crate) fn read_network_state(&self) -> NetworkState {
+        let mut network = self.get_network_state();
+        let state = self.state.lock();
+        // A file that cannot be read must not hide the state of the nodes.
+        let receipt_height =
+            read_receipt_height(&self.environment.data_dir, state.nodes.keys().copied()).unwrap_or_default();
+        network.committed_height =
+            network.committed_height.max(state.get_confirmed_height()).max(receipt_height);
+        network
     }
 
     pub(crate) fn can_declare_ready(&self) -> bool {

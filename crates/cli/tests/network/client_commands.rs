@@ -1,4 +1,4 @@
-//! `wildgate submit`, `tail` and `draw`.
+//! `wildgate submit`, `tail`, `draw` and `status`.
 
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
@@ -85,4 +85,14 @@ fn command_with_a_url_waits_for_a_restarting_gateway() {
     let network = TestNetwork::start(&["--validators", "4"]);
     network.run_successfully(&["fault", "gateway_crash", "--duration", "4s"]);
     network.run_successfully(&["tail", "--no-follow", "--url", &network.read_descriptor().gateway_url]);
+}
+
+#[test]
+fn status_shows_at_least_the_height_of_each_receipt() {
+    let network = TestNetwork::start(&["--validators", "4"]);
+    for index in 0..10 {
+        let receipt_height = network.submit_bet(&index.to_string())["height"].as_u64().unwrap();
+        let height = network.get_state().committed_height.0;
+        assert!(height >= receipt_height, "status shows height {height} after a receipt at {receipt_height}");
+    }
 }
