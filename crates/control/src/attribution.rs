@@ -36,6 +36,9 @@ pub struct TestRun {
     pub name: String,
     pub keys: Vec<String>,
     pub start_unix_ms: u64,
+    /// Its runner has been given the `diagnostics`.
+    #[serde(default)]
+    pub is_failed: bool,
 }
 
 impl TestRun {
@@ -150,7 +153,7 @@ mod tests {
     }
 
     fn create_test(name: &str, key: &str, start_unix_ms: u64) -> TestRun {
-        TestRun { name: name.into(), keys: vec![key.into()], start_unix_ms }
+        TestRun { name: name.into(), keys: vec![key.into()], start_unix_ms, is_failed: false }
     }
 
     #[test]

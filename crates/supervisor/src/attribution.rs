@@ -72,7 +72,7 @@ pub(crate) async fn report_test(
         .map_err(|rejection| Problem::new(StatusCode::BAD_REQUEST, rejection.body_text()))?;
     let start_unix_ms = get_unix_time_ms().saturating_sub(duration_ms.saturating_add(START_MARGIN_MS));
     supervisor.record_event(Event::Test { name: name.clone(), keys: keys.clone(), duration_ms, is_failed });
-    let test = TestRun { name, keys, start_unix_ms };
+    let test = TestRun { name, keys, start_unix_ms, is_failed };
     supervisor.poll_selections().await;
     let mut own_requests = supervisor.get_sampler()?.access_attribution(|log| log.add_test(test.clone()));
     let select_record = |record: &FaultRecord| {

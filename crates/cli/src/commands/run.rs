@@ -276,7 +276,7 @@ fn print_verdict(report: &RunReport, exit_code: u8) {
         }
     }
     let finding_count = report.findings.count_findings();
-    if report.verdict != Verdict::Passed || finding_count > 0 {
+    if (report.verdict != Verdict::Passed || finding_count > 0) && !report.has_test_diagnostics {
         print_selections(report);
     }
     let suspected_count = report.findings.count_suspected();

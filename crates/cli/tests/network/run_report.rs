@@ -1,11 +1,15 @@
 //! `wildgate run --report-dir`.
 
+use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::Output;
+use std::process::{Output, Stdio};
 
 use serde_json::{Value, json};
+use wildgate_control::NetworkDescriptor;
 
-use crate::harness::{acquire_permit, create_command, expect_failure, expect_success, get_binary_path};
+use crate::harness::{
+    acquire_permit, create_command, create_http_client, expect_failure, expect_success, get_binary_path,
+};
 
 /// Runs `script` with the binary as `$0`. Returns the run's output and its report.
 fn run_script(directory: &Path, scenario: &str, script: &str) -> (Output, Value) {
@@ -152,5 +156,31 @@ fn command_that_cannot_be_started_is_not_said_to_have_exited() {
         assert_eq!(output.status.code(), Some(expected_code));
         assert_eq!(report["reason"], "Your command could not be started.");
         expect_failure(output, &format!("the command was not started: cannot run {program}: {cause}"));
+    }
+}
+
+#[test]
+fn failed_run_lists_the_selected_requests_unless_a_failed_test_has_shown_them() {
+    let (_permit, directory) = (acquire_permit(), tempfile::tempdir().unwrap());
+    let scenario = "[[faults]]\ntype = 'refuse_write'\ncount = 1";
+    std::fs::write(directory.path().join("scenario.toml"), scenario).unwrap();
+    // The script waits for the end of its input, before which the test reports a result as a test runner does.
+    let script = r#"echo '{"kind": "bet", "key": "a", "data": 1}' | "$0" submit >&2
+        echo "$WILDGATE_DATA_DIR"; cat; exit 1"#;
+    for is_failed in [false, true] {
+        let mut command = create_command(&["run", "--validators", "4", "--scenario", "scenario.toml"]);
+        command.args(["--", "sh", "-c", script, get_binary_path()]).current_dir(&directory);
+        let mut run =
+            command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let data_dir = BufReader::new(run.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+        let descriptor = NetworkDescriptor::read_from(Path::new(&data_dir)).unwrap();
+        let test = json!({"name": "bets", "keys": ["a"], "duration_ms": 3_600_000, "is_failed": is_failed});
+        let request = create_http_client().post(descriptor.control_url + "/v1/tests").json(&test);
+        let answer: Value = request.bearer_auth(descriptor.control_token).send().unwrap().json().unwrap();
+        let diagnostics = answer["diagnostics"].as_str().unwrap_or_default();
+
+        let errors = String::from_utf8(run.wait_with_output().unwrap().stderr).unwrap();
+        let counts = [diagnostics, &errors].map(|text| text.matches("Idempotency-Key").count());
+        assert_eq!(counts, [usize::from(is_failed), usize::from(!is_failed)], "{diagnostics}\n{errors}");
     }
 }

@@ -101,6 +101,9 @@ pub struct RunReport {
     pub(crate) failure_level: FailureLevel,
     #[serde(skip)]
     pub(crate) failed_tests: Vec<FailedTest>,
+    /// Whether a test runner has shown a failed test's faults.
+    #[serde(skip)]
+    pub has_test_diagnostics: bool,
     pub hostile_validators: Vec<HostileValidator>,
     pub forced_draw_count: Option<u64>,
     pub late_draw_count: Option<u64>,
@@ -137,6 +140,7 @@ impl RunReport {
     pub fn new(state: &NetworkState, input: RunInput) -> Self {
         let RunInput { mut timeline, command_exit_code, .. } = input;
         add_unsampled_records(&mut timeline, input.log_record_count);
+        let has_test_diagnostics = timeline.tests.iter().any(|test| test.is_failed);
         let history = RunHistory::new(timeline, 0, state.scenario.beacon_mode);
         let duration_ms = history.samples.last().map_or(0, |sample| sample.end_ms);
         let mut checks = vec![check_command(command_exit_code, input.interruption)];
@@ -160,6 +164,7 @@ impl RunReport {
             findings: input.findings,
             failure_level: input.failure_level,
             failed_tests: input.failed_tests,
+            has_test_diagnostics,
             hostile_validators: state.validators.iter().filter_map(summarize_hostility).collect(),
             forced_draw_count: input.forced_draw_count,
             late_draw_count: input.late_draw_count,
