@@ -17,7 +17,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use wildgate_control::Role;
 use wildgate_control::lock::DirectoryLock;
 use wildgate_control::settings::Settings;
@@ -53,6 +53,8 @@ const MIN_PACED_PAGE_BYTES: usize = 32 << 10;
 const SLOW_LINK_BYTES_PER_S: f64 = 500e3;
 /// The next request then waits for this many times the page's transfer, so that the batches come first.
 const PAUSE_PER_TRANSFER_TIME: u32 = 7;
+/// The machine's requests are unchecked meanwhile.
+const MAX_PAUSE: Duration = Duration::from_secs(20);
 
 /// Pages of this size are checked at a follower's priority, so that they delay no gateway and no leader. Smaller ones
 /// take microseconds. Larger ones are a backlog, which must not grow until a node's buffer drops entries.
@@ -61,12 +63,15 @@ const LOW_PRIORITY_BYTES: Range<usize> = 32 << 10..2 << 20;
 fn compute_pause(byte_count: usize, transfer_time: Duration) -> Duration {
     let is_slow = byte_count >= MIN_PACED_PAGE_BYTES
         && transfer_time.as_secs_f64() * SLOW_LINK_BYTES_PER_S > byte_count as f64;
-    if is_slow { transfer_time * PAUSE_PER_TRANSFER_TIME } else { Duration::ZERO }
+    if is_slow { MAX_PAUSE.min(transfer_time * PAUSE_PER_TRANSFER_TIME) } else { Duration::ZERO }
 }
 
 #[derive(Default)]
 struct PageRequest {
-    task: Option<JoinHandle<Option<MachinePage>>>,
+    /// Returns the page, and the next `start_time`.
+    task: Option<JoinHandle<Option<(MachinePage, Instant)>>>,
+    /// No request is sent before it.
+    start_time: Option<Instant>,
     is_silent: bool,
 }
 
@@ -114,12 +119,23 @@ impl TraceCollector {
 }
 
 impl PageRequest {
+    /// `fetch` returns a page, and the pause after it.
+    fn start_fetch(&mut self, fetch: impl Future<Output = Option<(MachinePage, Duration)>> + Send + 'static) {
+        let start_time = self.start_time.take().filter(|time| *time > Instant::now());
+        self.task = Some(tokio::spawn(async move {
+            if let Some(time) = start_time {
+                sleep_until(time).await;
+            }
+            fetch.await.map(|(page, pause)| (page, Instant::now() + pause))
+        }));
+    }
+
     async fn wait_for_page(&mut self) -> Option<MachinePage> {
         let duration = if self.is_silent { SILENT_MACHINE_TIMEOUT } else { MACHINE_TIMEOUT };
         let result = timeout(duration, self.task.as_mut()?).await;
         self.task.take_if(|_| result.is_ok());
-        let page = result.ok().and_then(|result| result.ok().flatten());
-        self.is_silent = page.is_none();
+        let (page, start_time) = result.ok().and_then(|result| result.ok().flatten()).unzip();
+        (self.is_silent, self.start_time) = (page.is_none(), start_time);
         page
     }
 }
@@ -209,7 +225,7 @@ impl Supervisor {
         for (machine, request) in requests.iter_mut().enumerate() {
             if machine != own_machine && request.task.is_none() {
                 let query = create_query(&self.trace.collected.lock(), machine);
-                request.task = query.map(|query| tokio::spawn(self.fetch_page(machine, &query)));
+                query.into_iter().for_each(|query| request.start_fetch(self.fetch_page(machine, &query)));
             }
         }
         let pages = join_all(requests.iter_mut().map(PageRequest::wait_for_page)).await;
@@ -241,7 +257,7 @@ impl Supervisor {
         &self,
         machine: usize,
         query: &PageQuery,
-    ) -> impl Future<Output = Option<MachinePage>> + use<> {
+    ) -> impl Future<Output = Option<(MachinePage, Duration)>> + use<> {
         let client = self.state.lock().links.get_client(machine).unwrap_or_else(|| self.http.clone());
         let request = client.post(self.addresses.get_control_url(machine) + MACHINE_TRACE_PATH);
         let request =
@@ -251,9 +267,9 @@ impl Supervisor {
             let response = request.send().await.ok()?.error_for_status().ok()?;
             let round_trip_us = Some(send_us..=get_monotonic_time_us());
             let (start_time, bytes) = (Instant::now(), response.bytes().await.ok()?);
-            sleep(compute_pause(bytes.len(), start_time.elapsed())).await;
+            let pause = compute_pause(bytes.len(), start_time.elapsed());
             let page = machine::TracePage::decode_compressed(&bytes).ok()?;
-            Some(MachinePage { machine, page, round_trip_us })
+            Some((MachinePage { machine, page, round_trip_us }, pause))
         }
     }
 
@@ -295,5 +311,18 @@ mod tests {
         assert_eq!(compute_pause(200_000, second), 7 * second);
         assert_eq!(compute_pause(800_000, second), Duration::ZERO);
         assert_eq!(compute_pause(1_000, second), Duration::ZERO);
+        assert_eq!(compute_pause(200_000, PAGE_TIMEOUT), MAX_PAUSE);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pause_delays_the_next_request_and_not_its_own_page() {
+        let (mut request, start_time, mut times_s) = (PageRequest::default(), Instant::now(), Vec::new());
+        for pause_s in [7, 0, 0] {
+            let page = MachinePage { machine: 1, page: machine::TracePage::default(), round_trip_us: None };
+            request.start_fetch(async move { Some((page, Duration::from_secs(pause_s))) });
+            while request.wait_for_page().await.is_none() {}
+            times_s.push(start_time.elapsed().as_secs());
+        }
+        assert_eq!(times_s, [0, 7, 7]);
     }
 }
