@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use wildgate_trace::{Delivery, Node, RequestId, SmolStr};
+use wildgate_trace::{Delivery, Node, RecordSummary, RequestId, SmolStr};
 
 use super::RETRY_PERIOD_US;
 use super::attempts::SavedWrite;
@@ -15,6 +15,9 @@ use crate::FindingName;
 
 /// The `key`, the `kind` and the `key_prefix`.
 type Filter = (Option<SmolStr>, Option<SmolStr>, Option<SmolStr>);
+
+/// Whether a filter has a `key` and a `kind`, and the byte count of its `key_prefix`.
+type FilterShape = (bool, bool, Option<usize>);
 
 struct BrokenStream {
     exchange: Arc<Exchange>,
@@ -36,8 +39,23 @@ struct FilterStreams {
 #[derive(Default)]
 pub(super) struct StreamTable {
     filters: HashMap<Filter, FilterStreams>,
-    /// The byte counts of the prefixes in `filters`.
-    prefix_lengths: BTreeSet<usize>,
+    /// Of `filters`, so that a record is looked up only under the kinds of filters that are in use.
+    shapes: BTreeSet<FilterShape>,
+}
+
+/// `None` for the filter that passes every record.
+fn get_shape(filter @ (key, kind, prefix): &Filter) -> Option<FilterShape> {
+    (*filter != Filter::default()).then(|| (key.is_some(), kind.is_some(), prefix.as_ref().map(SmolStr::len)))
+}
+
+/// The filter of that shape which passes `record`.
+fn build_filter((has_key, has_kind, prefix_length): FilterShape, record: &RecordSummary) -> Option<Filter> {
+    let key = if has_key { Some(record.key.clone()?) } else { None };
+    let prefix = match prefix_length {
+        Some(length) => Some(record.key.as_ref()?.get(..length)?.into()),
+        None => None,
+    };
+    Some((key, has_kind.then(|| record.kind.clone()), prefix))
 }
 
 fn get_filter(exchange: &Exchange) -> Filter {
@@ -51,7 +69,7 @@ impl StreamTable {
         }
         let start = exchange.request.last_event_id.map_or(exchange.target.from, |id| id.saturating_add(1));
         let (filter, is_unfiltered) = (get_filter(exchange), get_filter(exchange) == Filter::default());
-        self.prefix_lengths.extend(filter.2.as_ref().map(SmolStr::len));
+        self.shapes.extend(get_shape(&filter));
         let FilterStreams { next_positions, broken, positions } = self.filters.entry(filter).or_default();
         next_positions.insert((exchange.node, exchange.request.id), start);
         let find_skipped = |stream: &BrokenStream| {
@@ -109,18 +127,10 @@ impl StreamTable {
     }
 
     pub fn add_saved_records(&mut self, saved: &SavedWrite) {
-        if self.filters.is_empty() {
-            return;
-        }
-        for (_, position, record) in saved.list_records() {
-            let (key, kind) = (&record.key, Some(record.kind.clone()));
-            let prefixes = self.prefix_lengths.iter().filter_map(|length| key.as_ref()?.get(..*length));
-            for prefix in prefixes.map(|prefix| Some(SmolStr::new(prefix))).chain([None]) {
-                for (key, kind) in [(key, &None), (key, &kind), (&None, &kind), (&None, &None)] {
-                    let filter = (key.clone(), kind.clone(), prefix.clone());
-                    let streams = self.filters.get_mut(&filter).filter(|_| filter != Filter::default());
-                    streams.into_iter().for_each(|streams| _ = streams.positions.insert(position));
-                }
+        for &shape in &self.shapes {
+            for (_, position, record) in saved.list_records() {
+                let streams = build_filter(shape, record).and_then(|filter| self.filters.get_mut(&filter));
+                streams.into_iter().for_each(|streams| _ = streams.positions.insert(position));
             }
         }
     }
@@ -136,8 +146,7 @@ impl StreamTable {
             streams.positions = streams.positions.split_off(positions.min().unwrap_or(&u64::MAX));
             !(streams.next_positions.is_empty() && streams.broken.is_empty())
         });
-        self.prefix_lengths =
-            self.filters.keys().filter_map(|(.., prefix)| Some(prefix.as_ref()?.len())).collect();
+        self.shapes = self.filters.keys().filter_map(get_shape).collect();
     }
 
     pub fn report_findings(&self, report: &mut Report) {
