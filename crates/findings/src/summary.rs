@@ -1,7 +1,7 @@
 //! What the trace keeps of a write's records.
 
 use memchr::{memchr, memrchr_iter};
-use wildgate_payload::{Record, RecordFields, read_labels};
+use wildgate_payload::{Record, RecordFields, read_labels, split_draw};
 use wildgate_trace::{Draw, Fingerprint, RecordSummary, RoundTiming, SmolStr};
 use wildgate_types::{Digest, Round};
 use xxhash_rust::xxh3::xxh3_64;
@@ -29,14 +29,12 @@ fn decode_string(text: &[u8]) -> SmolStr {
 
 /// `text` is canonical text from its `data` on. Parsing it again would take longer than the rest of the trace.
 fn summarize_draw(text: &[u8], round: Round, timing: RoundTiming) -> Option<Box<Draw>> {
-    const ID_PREFIX: &[u8] = br#","draw":{"id":"#;
+    const ID_PREFIX: &[u8] = br#"{"id":"#;
     const ROUND_PREFIX: &[u8] = br#","round":"#;
-    // The quotes in an id are escaped, so neither prefix occurs again.
-    let find_last = |text: &[u8], prefix: &[u8]| {
-        memrchr_iter(b',', text).find(|index| text[*index..].starts_with(prefix))
-    };
-    let (data, draw) = text.split_at(find_last(text, ID_PREFIX)?);
-    let (id, fields) = draw.split_at(find_last(draw, ROUND_PREFIX)?);
+    let (data, draw) = split_draw(text)?;
+    // The quotes in an id are escaped, so the prefix does not occur again.
+    let round_index = memrchr_iter(b',', draw).find(|index| draw[*index..].starts_with(ROUND_PREFIX))?;
+    let (id, fields) = draw.split_at(round_index);
     let parameters = &fields[1 + memchr(b',', &fields[1..])?..];
     Some(Box::new(Draw {
         id: decode_string(&id[ID_PREFIX.len()..]),

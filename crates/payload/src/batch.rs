@@ -5,12 +5,12 @@ use std::ops::Range;
 use memchr::memmem;
 use wildgate_beacon::DrawRequest;
 use wildgate_types::limits::{MAX_BATCH_PAYLOAD_BYTES, MAX_BATCH_RECORD_COUNT};
-use wildgate_types::merkle::{MerkleTree, hash_leaf};
+use wildgate_types::merkle::{MerkleTree, hash_uneven_leaves};
 use wildgate_types::{BatchHeader, BatchNumber, Blob, Committee, Digest, ProducerId, StoredPayload};
 
 use crate::erasure::{build_shard_tree, encode_shards, hash_shards};
 use crate::layout::{CompressedPayload, Content, GROUP_DEPTH, encode_payload};
-use crate::{LabelFilter, MAX_BATCH_CONTENT_BYTES, RecordFields, Request, RequestSpan};
+use crate::{LabelFilter, MAX_BATCH_CONTENT_BYTES, RecordFields, Request, RequestSpan, read_draw};
 
 /// What every position of a batch reads as if its writer's shards do not decode to its header.
 pub const PLACEHOLDER_RECORD: &[u8] = br#"{"kind":"wildgate.undecodable","data":null}"#;
@@ -253,12 +253,12 @@ impl DecodedBatch {
 
     /// The draw of the record at `index`, if it has one.
     pub fn parse_draw(&self, index: usize) -> Option<DrawRequest> {
-        RecordFields::parse_json(self.get_record(index)?).ok()?.draw
+        read_draw(self.get_record(index)?)
     }
 
     /// The tree whose root is the header's `records_root`; `build_path(index)` proves a record.
     pub fn build_tree(&self) -> MerkleTree {
-        MerkleTree::new(self.list_records().map(hash_leaf).collect())
+        MerkleTree::new(hash_uneven_leaves(&Vec::from_iter(self.list_records())))
     }
 
     fn has_canonical_records(&self) -> bool {

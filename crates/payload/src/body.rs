@@ -7,6 +7,7 @@ use serde::Deserializer;
 use serde::de::{self, DeserializeSeed, MapAccess, SeqAccess, Visitor};
 use wildgate_types::Round;
 use wildgate_types::limits::MAX_REQUEST_BYTES;
+use wildgate_types::merkle::hash_uneven_leaves;
 
 use crate::record::{BorrowedString, build_excerpt, check_record_size, decode_text};
 use crate::scanner::scan_body;
@@ -25,16 +26,20 @@ pub fn parse_request_body(body: &[u8]) -> Result<Vec<Record>, RecordError> {
         let error = deserialize_records(json).err();
         error.unwrap_or(RecordError::Malformed("request body: the text is not valid JSON".to_owned()))
     })?;
-    // Without spare capacity, the text of a single record needs no allocation for a reference count.
-    let mut text = Bytes::from(sink.text.into_boxed_slice());
-    let mut start = 0;
-    let mut records = Vec::with_capacity(sink.ends.len());
-    for (index, (end, draw_round)) in sink.ends.into_iter().enumerate() {
-        let byte_count = end - std::mem::replace(&mut start, end);
-        check_record_size(byte_count, || name_record(index))?;
-        records.push(Record::new(text.split_to(byte_count), draw_round));
+    let (mut texts, mut start) = (Vec::with_capacity(sink.ends.len()), 0);
+    for (index, &(end, _)) in sink.ends.iter().enumerate() {
+        check_record_size(end - start, || name_record(index))?;
+        texts.push(&sink.text[std::mem::replace(&mut start, end)..end]);
     }
-    Ok(records)
+    let leaf_hashes = hash_uneven_leaves(&texts);
+    // Without spare capacity, the text of a single record needs no allocation for a reference count.
+    let (mut text, mut start) = (Bytes::from(sink.text.into_boxed_slice()), 0);
+    let build_record = |((end, draw_round), leaf_hash)| Record {
+        text: text.split_to(end - std::mem::replace(&mut start, end)),
+        draw_round,
+        leaf_hash,
+    };
+    Ok(sink.ends.into_iter().zip(leaf_hashes).map(build_record).collect())
 }
 
 fn scan_records(json: &str) -> Option<RecordSink> {

@@ -27,5 +27,6 @@ pub use filter::{Label, LabelFilter, list_indexed_prefixes, read_labels};
 pub use json_text::JsonText;
 pub use layout::{MAX_BATCH_CONTENT_BYTES, Request, RequestSpan, hash_records};
 pub use record::{
-    MAX_DATA_DEPTH, MAX_KEY_BYTES, MAX_KIND_BYTES, Record, RecordError, RecordFields, write_positioned_record,
+    MAX_DATA_DEPTH, MAX_KEY_BYTES, MAX_KIND_BYTES, Record, RecordError, RecordFields, read_draw, split_draw,
+    write_positioned_record,
 };

@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use std::fmt;
 
 use bytes::Bytes;
+use memchr::memrchr_iter;
 use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use wildgate_beacon::DrawRequest;
@@ -45,10 +46,6 @@ pub struct Record {
 }
 
 impl Record {
-    pub(crate) fn new(text: Bytes, draw_round: Option<Round>) -> Self {
-        Self { leaf_hash: hash_leaf(&text), text, draw_round }
-    }
-
     /// Validates one `RECORD` object of the HTTP API.
     pub fn parse_json(json: &[u8]) -> Result<Self, RecordError> {
         let fields = RecordFields::parse_json(json)?;
@@ -56,7 +53,11 @@ impl Record {
         let mut text = Vec::with_capacity(json.len());
         fields.write_text(&mut text);
         check_record_size(text.len(), || "the record".to_owned())?;
-        Ok(Self::new(text.into(), fields.draw.map(|draw| draw.round)))
+        Ok(Self {
+            leaf_hash: hash_leaf(&text),
+            text: text.into(),
+            draw_round: fields.draw.map(|draw| draw.round),
+        })
     }
 
     pub fn as_bytes(&self) -> &[u8] {
@@ -93,6 +94,26 @@ pub fn write_positioned_record(output: &mut Vec<u8>, position: Position, height:
     write_integer(output, r#","height":"#, height.0);
     output.push(b',');
     output.extend_from_slice(record.get(1..).unwrap_or_default());
+}
+
+/// Splits the canonical text `record` before the value of its field `draw`, which is its last. If it has none, the
+/// result is `None`, or its second part is not one JSON value.
+pub fn split_draw(record: &[u8]) -> Option<(&[u8], &[u8])> {
+    let fields = record.strip_suffix(b"}")?;
+    // The quotes in an id are escaped, so this text does not occur within a draw.
+    memrchr_iter(b'{', fields).find_map(|index| {
+        let (start, draw) = fields.split_at(index);
+        Some((start.strip_suffix(br#","draw":"#)?, draw)).filter(|_| draw.starts_with(br#"{"id":"#))
+    })
+}
+
+/// The draw of the canonical text `record`, without parsing its `data`.
+pub fn read_draw(record: &[u8]) -> Option<DrawRequest> {
+    decode_draw(str::from_utf8(split_draw(record)?.1).ok()?).ok()
+}
+
+fn decode_draw(json: &str) -> serde_json::Result<DrawRequest> {
+    parse_plain_draw(json).map_or_else(|| serde_json::from_str(json), Ok)
 }
 
 /// The validated fields of a record, borrowed from its JSON text.
@@ -195,8 +216,7 @@ fn parse_draw(value: JsonText<&str>) -> Result<DrawRequest, String> {
     if !value.get().starts_with('{') {
         return Err(describe(&"expected an object"));
     }
-    let draw = parse_plain_draw(value.get()).map_or_else(|| serde_json::from_str(value.get()), Ok);
-    let draw = draw.map_err(|error| {
+    let draw = decode_draw(value.get()).map_err(|error| {
         // The line and column would be relative to `value`, not to the user's input.
         let message = error.to_string();
         describe(&message.rsplit_once(" at line ").map_or(message.as_str(), |(cause, _)| cause))

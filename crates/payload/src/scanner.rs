@@ -25,7 +25,7 @@ pub(crate) fn scan_body(
 ) -> Option<()> {
     let mut scanner = Scanner { json: body, offset: 0 };
     scanner.expect_byte(b'{')?;
-    (decode_string(scanner.read_name()?)? == "records").then_some(())?;
+    (scanner.read_name()? == "records").then_some(())?;
     scanner.expect_byte(b'[')?;
     scanner.scan_elements(b']', |scanner| {
         let draw_round = scanner.scan_record(text)?;
@@ -51,7 +51,15 @@ pub(crate) fn scan_members<'a>(json: &'a str, visit: impl FnMut(&str, &'a str) -
 /// `None` unless the JSON value `value` is a string.
 #[inline(always)]
 pub(crate) fn decode_string(value: &str) -> Option<Cow<'_, str>> {
-    get_plain_content(value).map(Cow::from).or_else(|| serde_json::from_str(value).ok())
+    match get_plain_content(value) {
+        Some(content) => Some(content.into()),
+        None => decode_escapes(value),
+    }
+}
+
+#[cold]
+fn decode_escapes(value: &str) -> Option<Cow<'static, str>> {
+    serde_json::from_str(value).ok()
 }
 
 /// The content of the JSON value `value`, if it is a string that is in canonical form as it stands.
@@ -70,7 +78,7 @@ impl<'a> Scanner<'a> {
     fn scan_members(&mut self, mut visit: impl FnMut(&str, &'a str) -> Option<()>) -> Option<()> {
         self.expect_byte(b'{')?;
         self.scan_elements(b'}', |scanner| {
-            let name = decode_string(scanner.read_name()?)?;
+            let name = scanner.read_name()?;
             scanner.peek_token()?;
             let value_start = scanner.offset;
             scanner.skip_value(MAX_DATA_DEPTH)?;
@@ -111,20 +119,24 @@ impl<'a> Scanner<'a> {
         }
     }
 
-    /// A field's name as it is written, with its quotes. Also skips the colon after it.
+    /// Also skips the colon after it.
     #[inline(always)]
-    fn read_name(&mut self) -> Option<&'a str> {
+    fn read_name(&mut self) -> Option<Cow<'a, str>> {
         self.expect_byte(b'"')?;
-        let start = self.offset;
-        self.skip_string()?;
-        let name = &self.json[start - 1..self.offset];
-        self.expect_byte(b':').map(|()| name)
+        let (start, has_escape) = (self.offset, self.skip_string()?);
+        let end = self.offset - 1;
+        self.expect_byte(b':')?;
+        if has_escape {
+            decode_escapes(&self.json[start - 1..=end])
+        } else {
+            Some(self.json[start..end].into())
+        }
     }
 
     #[inline(always)]
     fn skip_value(&mut self, max_depth: usize) -> Option<()> {
         match self.take_token()? {
-            b'"' => self.skip_string(),
+            b'"' => self.skip_string().map(drop),
             b'{' => self.skip_container(b'}', max_depth.checked_sub(1)?),
             b'[' => self.skip_container(b']', max_depth.checked_sub(1)?),
             b't' => self.skip_prefix(b"rue").then_some(()),
@@ -145,27 +157,30 @@ impl<'a> Scanner<'a> {
         }
         self.scan_elements(closer, |scanner| {
             if closer == b'}' {
-                scanner.read_name()?;
+                scanner.expect_byte(b'"')?;
+                scanner.skip_string()?;
+                scanner.expect_byte(b':')?;
             }
             scanner.skip_value(max_depth)
         })
     }
 
-    /// Starts after the opening quote.
+    /// Starts after the opening quote. Returns whether the string has an escape sequence.
     #[inline(always)]
-    fn skip_string(&mut self) -> Option<()> {
+    fn skip_string(&mut self) -> Option<bool> {
+        let mut has_escape = false;
         loop {
             self.skip_until(|word| mark_below(word, 0x20) | mark_equal(word, b'"') | mark_equal(word, b'\\'));
             let byte_count = match *self.get_rest() {
                 [b'"', ..] => {
                     self.offset += 1;
-                    return Some(());
+                    return Some(has_escape);
                 }
                 [b'\\', b'"' | b'\\' | b'/' | b'b' | b'f' | b'n' | b'r' | b't', ..] => 2,
                 [b'\\', b'u', ref rest @ ..] if rest.get(..4)?.iter().all(u8::is_ascii_hexdigit) => 6,
                 _ => return None,
             };
-            self.offset += byte_count;
+            (self.offset, has_escape) = (self.offset + byte_count, true);
         }
     }
 

@@ -1,14 +1,17 @@
-//! SHA-256 of up to 16 messages of one length at once, such as shards or the nodes of a tree's level.
+//! SHA-256 of up to 16 messages at once, such as shards, records or the nodes of a tree's level.
 //!
 //! The SHA instructions wait for each round's result. With AVX-512, each message has a lane of the vectors instead.
 //! See `journal/gateway-one-core.md`.
 
 use std::array::from_fn;
+use std::cmp::Reverse;
 
-use crate::{ByteArray, Digest};
+use crate::{ByteArray, Digest, hash_parts};
 
 pub const LANE_COUNT: usize = 16;
 const BLOCK_BYTES: usize = 64;
+/// Bounds the buffer into which `hash_uneven_messages` copies.
+const MAX_PADDED_MESSAGE_BYTES: usize = 8 << 10;
 const INITIAL_STATE: [u32; 8] =
     [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19];
 
@@ -79,9 +82,68 @@ impl LaneHasher {
             .for_each(|buffer| buffer[length_offset..].copy_from_slice(&bit_count.to_be_bytes()));
         self.compress_buffers();
         let states = self.states;
-        (0..self.message_count)
-            .map(move |lane| ByteArray(bytemuck::cast(from_fn::<_, 8, _>(|word| states[word][lane].to_be()))))
+        (0..self.message_count).map(move |lane| read_digest(&states, lane))
     }
+}
+
+fn read_digest(states: &LaneStates, lane: usize) -> Digest {
+    ByteArray(bytemuck::cast(from_fn::<_, 8, _>(|word| states[word][lane].to_be())))
+}
+
+/// The hash of `prefix` and each of `messages`. Those of similar lengths share the lanes.
+pub fn hash_uneven_messages(prefix: u8, messages: &[&[u8]]) -> Vec<Digest> {
+    let hash_message = |index: usize| hash_parts(&[&[prefix], messages[index]]);
+    if !are_lanes_faster(messages.len()) {
+        return (0..messages.len()).map(hash_message).collect();
+    }
+    // With the prefix, the padding's first byte and the length.
+    let count_blocks = |index: usize| (messages[index].len() + 2 + size_of::<u64>()).div_ceil(BLOCK_BYTES);
+    let mut indexes = Vec::from_iter(0..messages.len());
+    indexes.sort_unstable_by_key(|&index| Reverse(count_blocks(index)));
+    let (mut digests, mut blocks) = (vec![Digest::default(); messages.len()], Vec::new());
+    for group in indexes.chunks(LANE_COUNT) {
+        if !are_lanes_faster(group.len()) || messages[group[0]].len() > MAX_PADDED_MESSAGE_BYTES {
+            group.iter().for_each(|&index| digests[index] = hash_message(index));
+            continue;
+        }
+        let stride = count_blocks(group[0]);
+        blocks.clear();
+        blocks.resize(LANE_COUNT * stride, [0; BLOCK_BYTES]);
+        for (lane_blocks, &index) in blocks.chunks_mut(stride).zip(group) {
+            pad_message(prefix, messages[index], lane_blocks[..count_blocks(index)].as_flattened_mut());
+        }
+        let (mut states, mut start) = (INITIAL_STATE.map(|word| [word; LANE_COUNT]), 0);
+        for (last_lane, &index) in group.iter().enumerate().rev() {
+            let end = count_blocks(index);
+            if start < end {
+                compress_blocks(
+                    &mut states,
+                    from_fn(|lane| &blocks[lane * stride..][start..end]),
+                    last_lane + 1,
+                );
+            }
+            (digests[index], start) = (read_digest(&states, last_lane), end);
+        }
+    }
+    digests
+}
+
+/// `output` has only zeros, and the length of the padded message.
+fn pad_message(prefix: u8, message: &[u8], output: &mut [u8]) {
+    let (byte_count, length_offset) = (1 + message.len(), output.len() - size_of::<u64>());
+    (output[0], output[byte_count]) = (prefix, 0x80);
+    output[1..byte_count].copy_from_slice(message);
+    output[length_offset..].copy_from_slice(&(8 * byte_count as u64).to_be_bytes());
+}
+
+#[cfg(target_arch = "x86_64")]
+fn are_lanes_faster(message_count: usize) -> bool {
+    message_count >= avx512::MIN_MESSAGE_COUNT && is_x86_feature_detected!("avx512bw")
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn are_lanes_faster(_message_count: usize) -> bool {
+    false
 }
 
 /// All lanes have equally many `blocks`. The states from `message_count` on are unspecified afterwards.
@@ -91,7 +153,7 @@ fn compress_blocks(
     message_count: usize,
 ) {
     #[cfg(target_arch = "x86_64")]
-    if message_count >= avx512::MIN_MESSAGE_COUNT && is_x86_feature_detected!("avx512bw") {
+    if are_lanes_faster(message_count) {
         // SAFETY: the function requires only AVX-512BW, which the condition has detected.
         #[allow(unsafe_code)]
         return unsafe { avx512::compress_blocks(states, blocks) };
@@ -194,7 +256,26 @@ mod avx512 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::hash_parts;
+
+    #[test]
+    fn digests_of_uneven_messages_are_those_of_sha2() {
+        let bytes = Vec::from_iter((0..20_000_usize).map(|index| (index * index / 7) as u8));
+        for (message_count, max_length) in
+            (0..50).flat_map(|count| [1, 70, 200, 9_000].map(|length| (count, length)))
+        {
+            for first_length in 0..BLOCK_BYTES {
+                let get_message =
+                    |index: usize| &bytes[index..][..(first_length + index * index * 31) % max_length];
+                let messages = Vec::from_iter((0..message_count).map(get_message));
+                let expected = Vec::from_iter(messages.iter().map(|message| hash_parts(&[&[7], message])));
+                assert_eq!(
+                    hash_uneven_messages(7, &messages),
+                    expected,
+                    "{message_count} messages below {max_length} bytes"
+                );
+            }
+        }
+    }
 
     #[test]
     fn digests_are_those_of_sha2_for_every_count_length_and_split() {

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::lane_hasher::{LANE_COUNT, LaneHasher};
+use crate::lane_hasher::{LANE_COUNT, LaneHasher, hash_uneven_messages};
 use crate::{Digest, hash_parts};
 
 const LEAF_PREFIX: u8 = 0;
@@ -22,6 +22,11 @@ pub fn hash_leaves(leaves: &[&[u8]]) -> Vec<Digest> {
     let runs = leaves.chunk_by(|left, right| left.len() == right.len());
     runs.for_each(|run| hash_messages(LEAF_PREFIX, run, &mut hashes));
     hashes
+}
+
+/// Like [`hash_leaves`], for short leaves of different lengths, such as records.
+pub fn hash_uneven_leaves(leaves: &[&[u8]]) -> Vec<Digest> {
+    hash_uneven_messages(LEAF_PREFIX, leaves)
 }
 
 /// All `messages` must have the same length.

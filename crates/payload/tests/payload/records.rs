@@ -137,3 +137,21 @@ proptest! {
         prop_assert_eq!(is_match(None, other_key.as_deref()), other_key.is_none() || other_key == key);
     }
 }
+
+#[test]
+fn only_the_records_own_draw_is_read_from_its_text() {
+    const NESTED: &str = r#"{"a":0,"draw":{"id":"b","round":2,"type":"shuffle","size":5,"count":1}}"#;
+    const DRAWS: [&str; 3] = [
+        "null",
+        r#"{"id":",\"draw\":{\"id\":{","round":9,"type":"shuffle","size":52,"count":2}"#,
+        r#"{"id":"a","round":9,"type":"weighted","weights":[1,2],"count":1}"#,
+    ];
+    for data in ["0".to_owned(), "{}".to_owned(), NESTED.to_owned(), format!("[{NESTED}]")] {
+        for draw in DRAWS {
+            let record =
+                parse_second_record(&format!(r#"{{"kind":"a","draw":{draw},"data":{data}}}"#)).unwrap();
+            let expected = RecordFields::parse_json(record.as_bytes()).unwrap().draw;
+            assert_eq!(read_draw(record.as_bytes()), expected, "data={data}, draw={draw}");
+        }
+    }
+}

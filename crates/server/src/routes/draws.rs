@@ -7,7 +7,7 @@ use tokio::time::timeout;
 use wildgate_api::schema::{FilterParameters, OrderParameters, PageParameters, ProblemResponse};
 use wildgate_api::{Draw, DrawPage, DrawStatus, Problem};
 use wildgate_beacon::BeaconLedger;
-use wildgate_payload::RecordFields;
+use wildgate_payload::read_draw;
 use wildgate_types::{Height, KeptDraw, Position};
 
 use crate::loaded_batch::{EntryKind, LoadedBatch};
@@ -30,7 +30,7 @@ pub(super) fn resolve_draw(reader: &ReadState, batch: &LoadedBatch, index: usize
 }
 
 fn resolve_record(reader: &ReadState, position: Position, height: Height, record: &[u8]) -> Option<Draw> {
-    let request = RecordFields::parse_json(record).ok()?.draw?;
+    let request = read_draw(record)?;
     let state = reader.index.read_ledger(|ledger| ledger.get_draw_state(request.round, position, height));
     if state.beacon_height.is_none() {
         reader.source.request_round(request.round);
@@ -64,7 +64,8 @@ pub(super) async fn get_draw(
     let (position, wait) = (Position(parse_integer("position", &position)?), query.parse_wait()?);
     reader.check_readable()?;
     reader.update_region(position);
-    let LoadedDraw { draw, height, record } = load_draw(&reader, position).await?;
+    // The reads are boxed, so that a request does not keep their space while it waits.
+    let LoadedDraw { draw, height, record } = Box::pin(load_draw(&reader, position)).await?;
     if draw.status == DrawStatus::Ready || wait.is_zero() {
         return reader.encode_response(&draw);
     }
@@ -76,9 +77,11 @@ pub(super) async fn get_draw(
     let draw = match record {
         Some(record) => {
             let resolve = async move |reader: ReadState| resolve_record(&reader, position, height, &record);
-            reader.schedule_read(ReadSize::Small, resolve).await.expect("the record had a draw before")
+            Box::pin(reader.schedule_read(ReadSize::Small, resolve))
+                .await
+                .expect("the record had a draw before")
         }
-        None => load_draw(&reader, position).await?.draw,
+        None => Box::pin(load_draw(&reader, position)).await?.draw,
     };
     reader.encode_response(&draw)
 }
