@@ -22,6 +22,8 @@ use crate::request_trace::{TracedRequest, describe_request};
 use crate::stream_trace::trace_stream;
 
 const API_PREFIXES: [&str; 5] = ["/v1/records", "/v1/heights", "/v1/draws", "/v1/proofs/", "/v1/status"];
+/// Parsing a page of ready draws would hold up the thread's receipts for milliseconds.
+const PENDING_STATUS: &[u8] = b"pending";
 
 /// An extension of a response, which has the entries at these positions that pass the request's filter.
 #[derive(Clone)]
@@ -104,13 +106,15 @@ async fn describe_content(path: &str, response: &mut Response) -> wildgate_trace
     };
     let mut draws = Vec::new();
     if path == "/v1/draws" {
-        draws.extend(parse_body(response).await.into_iter().flat_map(|page: ServedDraws| page.draws));
+        draws.extend(
+            parse_body(response, PENDING_STATUS).await.into_iter().flat_map(|page: ServedDraws| page.draws),
+        );
     } else if path.starts_with("/v1/draws/") {
-        draws.extend(parse_body::<ServedDraw>(response).await);
+        draws.extend(parse_body::<ServedDraw>(response, PENDING_STATUS).await);
     } else if let Some((_, round)) = path.split_once("/public/") {
         content.round = match round.parse() {
             Ok(round @ 1..) => Some(round),
-            _ => parse_body(response).await.map(|served: ServedRound| served.round),
+            _ => parse_body(response, b"round").await.map(|served: ServedRound| served.round),
         };
     }
     let pending_draws = draws.iter().filter(|draw| draw.status == DrawStatus::Pending);
@@ -118,10 +122,11 @@ async fn describe_content(path: &str, response: &mut Response) -> wildgate_trace
     content
 }
 
-/// `None` for the body of a trusted validator, which is forwarded as it arrives.
-async fn parse_body<Body: DeserializeOwned>(response: &mut Response) -> Option<Body> {
+/// `None` for the body of a trusted validator, which is forwarded as it arrives, and for one without `required_text`.
+async fn parse_body<Body: DeserializeOwned>(response: &mut Response, required_text: &[u8]) -> Option<Body> {
     response.body().size_hint().exact()?;
     let bytes = to_bytes(std::mem::take(response.body_mut()), usize::MAX).await.ok()?;
     *response.body_mut() = bytes.clone().into();
+    memchr::memmem::find(&bytes, required_text)?;
     serde_json::from_slice(&bytes).ok()
 }

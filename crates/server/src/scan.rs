@@ -13,6 +13,9 @@ use crate::scheduler::ReadSize;
 /// Bounds the time for which a scan holds entries back, or holds a permit of the scheduler.
 const MAX_OUTPUT_BATCH_COUNT: usize = 256;
 
+/// About what an event adds to its record.
+const ENTRY_OVERHEAD_BYTES: usize = 64;
+
 /// A matching record, with what is needed to render it.
 pub(crate) struct ScannedRecord<'a> {
     pub reader: &'a ReadState,
@@ -67,6 +70,12 @@ pub(crate) struct Chunk {
     pub next_position: Position,
 }
 
+/// Of up to `record_count` records of `batch` from `position` on.
+fn estimate_output_bytes(batch: &LoadedBatch, position: Position, record_count: usize) -> usize {
+    let records = batch.records.list_range(batch.find_index(position)..usize::MAX).take(record_count);
+    records.map(|record| record.len() + ENTRY_OVERHEAD_BYTES).sum()
+}
+
 impl Scan {
     /// Reads one page or chunk by itself. Without a filter, each batch that it loads gives it entries.
     pub async fn read_unfiltered(mut self, reader: ReadState) -> Result<Chunk, ReadError> {
@@ -79,7 +88,13 @@ impl Scan {
             };
             let batch = match self.format.kind {
                 EntryKind::Record => {
-                    reader.load_records(&slot, self.position, self.limit - output.entry_count).await?
+                    let record_count = self.limit - output.entry_count;
+                    let batch = reader.load_records(&slot, self.position, record_count).await?;
+                    // Growing the buffer step by step would copy most of it again.
+                    output
+                        .bytes
+                        .reserve(estimate_output_bytes(&batch, self.position, record_count).min(max_bytes));
+                    batch
                 }
                 EntryKind::Draw => reader.load_batch(&slot).await?,
             };

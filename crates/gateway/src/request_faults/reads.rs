@@ -56,7 +56,7 @@ fn find_route(path: &str) -> Option<&'static str> {
     routes.find(|route| *route == path).or(path.starts_with(DRAW_ROUTE).then_some(DRAW_ROUTE))
 }
 
-async fn answer_read(State(reads): State<Arc<ReadFaults>>, mut request: Request, next: Next) -> Response {
+async fn answer_read(State(reads): State<Arc<ReadFaults>>, request: Request, next: Next) -> Response {
     let is_app_read = request.method() == Method::GET && is_app_request(request.headers());
     wildgate_node::directive_barrier::wait_for_directive();
     let has_faults = reads.faults.has_action(RequestAction::is_about_reads);
@@ -70,6 +70,16 @@ async fn answer_read(State(reads): State<Arc<ReadFaults>>, mut request: Request,
         }
         return response;
     };
+    // Boxed, so that the thousands of reads that wait for a draw without a fault do not keep its space.
+    Box::pin(apply_read_faults(reads, route, request, next)).await
+}
+
+async fn apply_read_faults(
+    reads: Arc<ReadFaults>,
+    route: &'static str,
+    mut request: Request,
+    next: Next,
+) -> Response {
     let Ok(Query(PageQuery { kind, key, key_prefix, limit })) = Query::try_from_uri(request.uri()) else {
         return next.run(request).await;
     };

@@ -1,7 +1,6 @@
 //! Pages and streams of records. Both copy the stored JSON text of each record without parsing it.
 
 use std::convert::Infallible;
-use std::io::Write;
 use std::time::Duration;
 
 use axum::Extension;
@@ -51,7 +50,9 @@ fn write_page_entry(output: &mut Vec<u8>, entry: ScannedRecord<'_>) {
 }
 
 fn write_event(output: &mut Vec<u8>, position: Position, height: Height, record: &[u8]) {
-    write!(output, "id: {position}\ndata: ").expect("a Vec accepts every write");
+    for part in ["id: ", itoa::Buffer::new().format(position.0), "\ndata: "] {
+        output.extend_from_slice(part.as_bytes());
+    }
     // `data` may contain line breaks between its tokens, and each of them ends an event's field.
     let find_line_end = |text: &[u8]| memchr::memchr2(b'\n', b'\r', text).unwrap_or(text.len());
     let (mut line, mut rest) = record.split_at(find_line_end(record));
