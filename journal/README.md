@@ -107,6 +107,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [gateway-game-load](gateway-game-load.md): The gateway under game traffic
 - [gateway-one-core](gateway-one-core.md): The cost of a record in the gateway and the checker, on one core
 - [wakeup-coalescing](wakeup-coalescing.md): Wake-ups that frequent writes share
+- [reads-and-checks-cost](reads-and-checks-cost.md): The cost of everything beside consensus
 - [validator-reads](validator-reads.md): What a read costs a validator
 - [read-priorities](read-priorities.md): Reads on a busy core
 - [prefix-and-descending-reads](prefix-and-descending-reads.md): `key_prefix` and `order=desc`

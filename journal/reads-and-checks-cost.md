@@ -1,0 +1,36 @@
+# The cost of everything beside consensus
+
+Figures are thousandths of a core on a shared Xeon virtual machine, with 20,000 game records a second on one core. The builds ran side by side, once each, and one build varies by about 5%.
+The [shared wake-ups](wakeup-coalescing.md) were the largest gain. This entry has the rest.
+
+## An independent client
+
+A Node.js program with its own HTTP code sent 1,500 requests a second on pooled connections, with idempotency keys, uneven keys and a quarter of draws. `bench` cost the gateway 230 in the same minutes.
+
+| Traffic | Gateway | Cause of the gap |
+|---|---|---|
+| Writes only | 215 | |
+| With 200 `key_prefix` streams, 500 waits for draws a second, spaces in the JSON, and the body in a second segment | **406** | Each stream searched the whole text of each batch: 149 |
+| 5,000 requests of 4 records a second | 327 | 30 µs per request, half of it in the kernel |
+| A new connection for each write | 299 | The accept, and hyper for `Connection: close` |
+| Chunked bodies | 261 | hyper |
+| 200 lookups a second and 3 streams on validators | 285, and 200 more in the validators | Excerpts, and verifying each batch three times |
+
+## Each change
+
+| Change | By itself | Kept |
+|---|---|---|
+| From a batch's fifth search for a prefix on, its keys are sorted once | The tail's thread with those 200 streams: 129 to 36 | Yes |
+| Indexing prefixes up to a separator in the label table instead | Not built: keys such as `table-7-` would still search the text | No |
+| The checker looks a record up only under the shapes of filters that are in use | The supervisor with those streams: 39 to 33 | Yes |
+| SHA-256 of records in 16 lanes, sorted by length | Hashing in the HTTP thread: 7 to 3. Verifying batches for three followers: 53 to 45, with the next row | Yes |
+| The scanner notes whether a name has an escape, and does not scan it again | About 2 in the HTTP thread, from the profile | Yes |
+| A draw is read from the end of its record, and the trace parses a response only if it has a pending draw | The tail's thread with 700 waits a second: 32 to 29 | Yes |
+| A read that waits for a draw keeps no space for its loads or for faults | The gateway's peak with about 6,000 waits: 161 to 144 MiB | Yes |
+| A page's buffer is reserved once, and an event's id is written without `fmt` | Nothing measurable: 66 to 68 in the validators' main threads. `realloc` had 5 in a profile. | Yes, at 8 lines |
+| A thread cache of 500 chunks in glibc; huge pages for the heap | The HTTP thread had 77 to 78 in all six runs | No |
+
+## The pause after a slow page of the trace
+
+The coordinator slept for seven times a slow page's transfer before it used that page, which could be 70 s. The page is now used at once, and the next request waits for at most 20 s.
+`test_backlog_never_drains_slow_uplink[drains]` took 143 s, as [before](round-timeout.md).
