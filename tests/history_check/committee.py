@@ -12,6 +12,8 @@ from encoding import U64, compute_path_root, decode_value, encode_value, hash_bl
 from violation import ViolationError, require, require_equal
 
 BEACON_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_"
+# Proofs and restored networks repeat certificates. The message covers the network id, and so the signers' keys.
+certificate_validity: dict[tuple[bytes, tuple[int, ...], str], bool] = {}
 
 
 def parse_bls_key(text: str) -> G2Point:
@@ -113,7 +115,10 @@ class Committee:
             return False
         keys = [self.voting_keys[index] for index in signers]
         message = self.hash_message("vote", encode_value("VoteData", certificate["vote"]))
-        return self.scheme.is_valid(keys, message, self.scheme.vote_tag, certificate["aggregate"]["signature"])
+        signature = certificate["aggregate"]["signature"]
+        if (cache_key := (message, tuple(signers), signature)) not in certificate_validity:
+            certificate_validity[cache_key] = self.scheme.is_valid(keys, message, self.scheme.vote_tag, signature)
+        return certificate_validity[cache_key]
 
     def verify_segment(self, blocks: list[Any], proof: Any) -> None:
         child, height = proof["child"], get_height(proof["child"])

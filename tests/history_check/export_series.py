@@ -23,8 +23,11 @@ class ExportSeries:
     def export_periodically(self, is_stopped: threading.Event) -> None:
         """An export may fail during a fault; the next one has its heights, because they are within the retry window."""
         while not is_stopped.wait(EXPORT_INTERVAL_S):
-            if self.network.run_command("export", str(self.path)).returncode == 0:
-                self.add_export()
+            self.export_network()
+
+    def export_network(self) -> None:
+        if self.network.run_command("export", str(self.path)).returncode == 0:
+            self.add_export()
 
     def add_export(self) -> None:
         header, *lines = map(json.loads, self.path.read_bytes().split(b"\n")[:-1])
@@ -38,6 +41,12 @@ class ExportSeries:
                 self.heights[line["summary"]["height"]] = line
             elif line["type"] == "record":
                 self.records[line["position"]] = line
+
+    def add_removed_history(self, original: "ExportSeries") -> None:
+        """For a copy of `original`: adds the lines that precede the first export."""
+        first_height = min(self.heights)
+        self.heights |= {height: line for height, line in original.heights.items() if height < first_height}
+        self.records |= {position: line for position, line in original.records.items() if line["height"] < first_height}
 
     def join_exports(self) -> None:
         """Replaces the last export with the joined one."""

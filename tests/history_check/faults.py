@@ -6,7 +6,8 @@ from collections.abc import Callable
 from typing import Any
 
 from history import HistoryWriter
-from network import Network, wait_until
+from network import Network, Node, wait_until
+from readers import RestartProbe
 from writers import CENSORED_KEY, SELECTED_KEY, Writers
 
 PROGRESS_TIMEOUT_S = 60.0
@@ -62,6 +63,7 @@ class FaultInjector:
     def __init__(self, network: Network, history: HistoryWriter, writers: Writers, seed: int, duration_s: float):
         self.network, self.history, self.writers, self.duration_s = network, history, writers, duration_s
         self.random = random.Random(seed)
+        self.restart_probe = RestartProbe(network, history, writers)
         self.has_timed_out = False
         self.fixed_behaviors = ["forge_checkpoints"]
         self.hostile_indexes = network.list_validators(is_hostile=True)
@@ -82,17 +84,7 @@ class FaultInjector:
             self.apply_request_fault(request_fault)
             if self.has_timed_out:
                 return
-        targets = {"validators": self.target_indexes}
-        faults: list[Any] = [
-            *({"type": "crash", "disk": disk} | targets for disk in ("keep", "wipe", "rollback")),
-            *({"type": "partition", "one_way": one_way} | targets for one_way in (False, True)),
-            *({"type": name, "validators": "leader"} for name in ("crash", "pause", "partition")),
-            *({"type": "gateway_crash", "gateways": [0], "disk": disk} for disk in ("keep", "wipe", "rollback")),
-            {"type": "pause"} | targets,
-            {"type": "delay", "delay": "200ms", "jitter": "200ms"} | targets,
-            {"type": "pause", "validators": self.random.sample(self.honest_indexes, self.fault_limit + 1)},
-            {"type": "crash", "validators": "all"},
-        ]
+        faults = self.list_node_faults()
         # Gateway 1 has the write lease after a crash of gateway 0.
         standby_crashes = [{"type": "gateway_crash", "gateways": [1], "disk": disk} for disk in ("keep", "wipe")]
         faults += standby_crashes * (len(self.network.list_gateways()) > 1)
@@ -102,9 +94,7 @@ class FaultInjector:
             if fault["type"] in ("gateway_crash", "kill_network"):
                 self.wait_for_gateways()
             if fault["type"] == "kill_network":
-                start = time.monotonic()
-                self.network.kill_and_resume()
-                self.record_faults([fault], start, expects_progress=True)
+                self.kill_and_resume()
             else:
                 others = [options[index % len(options)] for options in (BEACON_FAULTS, MIXED_REQUEST_FAULTS)]
                 self.apply_faults([fault, *others, *self.create_hostile_faults()])
@@ -112,6 +102,36 @@ class FaultInjector:
                 self.record_faults([], time.monotonic(), expects_progress=True)
             if self.has_timed_out:
                 return
+
+    def list_node_faults(self) -> list[Any]:
+        targets = {"validators": self.target_indexes}
+        return [
+            *({"type": "crash", "disk": disk} | targets for disk in ("keep", "wipe", "rollback")),
+            *({"type": "partition", "one_way": one_way} | targets for one_way in (False, True)),
+            *({"type": name, "validators": "leader"} for name in ("crash", "pause", "partition")),
+            *({"type": "gateway_crash", "gateways": [0], "disk": disk} for disk in ("keep", "wipe", "rollback")),
+            {"type": "pause"} | targets,
+            {"type": "delay", "delay": "200ms", "jitter": "200ms"} | targets,
+            {"type": "pause", "validators": self.random.sample(self.honest_indexes, self.fault_limit + 1)},
+            {"type": "crash", "validators": "all"},
+        ]
+
+    def kill_and_resume(self) -> None:
+        start = time.monotonic()
+        self.network.kill_processes()
+        self.restart_probe.record_restart(self.network.list_honest_nodes())
+        self.network.launch()
+        self.record_faults([{"type": "kill_network"}], start, expects_progress=True)
+
+    def end_fault(self, fault: Any, fault_id: Any) -> None:
+        if role := {"crash": "validators", "gateway_crash": "gateways"}.get(fault["type"]):
+            nodes = [Node(role, index) for index in self.network.get_fault(fault_id)["targets"]]
+            self.restart_probe.record_restart([node for node in self.network.list_honest_nodes() if node in nodes])
+        self.network.end_fault(fault_id)
+
+    def leaves_quorum(self, fault: Any) -> bool:
+        validators = fault.get("validators", "")
+        return bool(validators != "all" and (validators == "leader" or len(validators) <= self.fault_limit))
 
     def wait_for_step(self, step: str, is_done: Callable[[], object]) -> None:
         self.network.log_step(f"waiting for {step}")
@@ -141,13 +161,12 @@ class FaultInjector:
 
     def apply_faults(self, faults: list[Any]) -> None:
         fault_ids = [self.network.start_fault(fault) for fault in faults]
-        start, validators = time.monotonic(), faults[0].get("validators", "")
-        has_quorum = validators != "all" and (validators == "leader" or len(validators) <= self.fault_limit)
+        start, has_quorum = time.monotonic(), self.leaves_quorum(faults[0])
         has_gateway = faults[0]["type"] != "gateway_crash" or len(self.network.list_gateways()) > 1
         time.sleep(self.duration_s)
         self.record_faults(faults, start, expects_progress=has_quorum and has_gateway, has_quorum=has_quorum)
-        for fault_id in fault_ids:
-            self.network.end_fault(fault_id)
+        for fault, fault_id in zip(faults, fault_ids, strict=True):
+            self.end_fault(fault, fault_id)
 
     def record_faults(
         self,

@@ -1,8 +1,7 @@
 """Verifies an export from genesis on. The result is the reference for every recorded response."""
 
 import json
-from collections.abc import Iterable, Iterator
-from pathlib import Path
+from collections.abc import Iterable
 from typing import Any
 
 from committee import Committee, get_height
@@ -11,11 +10,6 @@ from randomness import MISSING, BeaconLedger
 from violation import require, require_equal
 
 LEASE_TAG = b"wildgate/lease/1"
-
-
-def read_json_lines(path: Path) -> Iterator[Any]:
-    with path.open(encoding="utf-8-sig", newline="\n") as lines:
-        yield from (json.loads(line) for line in lines if line.strip())
 
 
 def get_view_order(view: Any) -> tuple[int, int]:
@@ -148,9 +142,9 @@ class FinalLog:
             require_equal(header["draw_count"], draw_count, "draws", f"draw_count of positions {start} to {end}")
             start = end
 
-    def render_records(self, start: int, end: int) -> list[bytes]:
+    def render_records(self, positions: Iterable[int]) -> list[bytes]:
         """Returns the texts that the HTTP API must serve for these positions."""
         return [
             b'{"position":%d,"height":%d,%s' % (position, self.record_heights[position], self.records[position][1:])
-            for position in range(start, end)
+            for position in positions
         ]

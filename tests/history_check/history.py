@@ -5,13 +5,20 @@ Record texts are stored as digests, so that the history stays small at full load
 
 import hashlib
 import json
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
 FORMAT_VERSION = 1
 HISTORY_FILE_NAME = "history.jsonl"
 EXPORT_FILE_NAME = "export.jsonl"
+# Of the output directories of networks that are restored from snapshots.
+COPY_DIRECTORY_PREFIX = "copy-"
+
+
+def read_json_lines(path: Path) -> Iterator[Any]:
+    with path.open(encoding="utf-8-sig", newline="\n") as lines:
+        yield from (json.loads(line) for line in lines if line.strip())
 
 
 def digest_texts(texts: Iterable[bytes]) -> str:

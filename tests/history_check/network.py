@@ -53,6 +53,8 @@ def is_process_running(pid: int) -> bool:
 
 
 class Network:
+    is_auditable_when_stopped = True
+
     def __init__(self, binary: str, data_directory: Path, cores: str | None = None) -> None:
         self.binary, self.data_directory = binary, data_directory
         self.launch_prefix = ["taskset", "--cpu-list", cores] if cores else []
@@ -80,6 +82,9 @@ class Network:
         validators = self.list_nodes("validators")
         return [validator["index"] for validator in validators if bool(validator["behaviors"]) == is_hostile]
 
+    def list_honest_nodes(self) -> list[Node]:
+        return [*self.list_gateways(), *(Node("validators", index) for index in self.list_validators(is_hostile=False))]
+
     def log_step(self, step: str) -> None:
         sys.stderr.write(f"{time.strftime('%X')} {self.data_directory}: {step}\n")
 
@@ -93,10 +98,14 @@ class Network:
         result = self.run_command("up", "--detach", *options)
         if result.returncode:
             raise RuntimeError(f"`wildgate up` exited with code {result.returncode}: {result.stderr}")
+        self.read_descriptor()
         self.has_addresses.set()
 
-    def kill_and_resume(self) -> None:
-        """Sends SIGKILL to every process, deletes the gateways' data and starts the network again."""
+    def stop(self) -> None:
+        self.run_command("down")
+
+    def kill_processes(self) -> None:
+        """Sends SIGKILL to every process, and deletes the gateways' data."""
         self.has_addresses.clear()
         descriptor = self.read_descriptor()
         nodes = [node for role in ("validators", "gateways", "operators") for node in descriptor[role]]
@@ -107,15 +116,23 @@ class Network:
         wait_until(lambda: not any(map(is_process_running, pids)), REQUEST_TIMEOUT_S)
         for gateway in descriptor["gateways"]:
             shutil.rmtree(gateway["data_dir"])
-        self.launch()
+
+    def signal_gateways(self, indexes: list[int], signal_number: int) -> None:
+        def list_pids() -> list[int]:
+            return [gateway["pid"] for gateway in self.read_state()["gateways"] if gateway["index"] in indexes]
+
+        wait_until(lambda: all(list_pids()), REQUEST_TIMEOUT_S)
+        for pid in list_pids():
+            os.kill(pid, signal_number)
 
     @contextlib.contextmanager
     def connect(self, node: Node | None, timeout_s: float) -> Iterator[http.client.HTTPConnection]:
-        """Connects to `node`, or to the control API if it is None."""
+        """Connects to `node`, or to the control API if it is None or a machine."""
         if not self.has_addresses.wait(timeout_s):
             raise ConnectionError("the network is down")
         descriptor = self.read_descriptor()
-        url = descriptor[node.role][node.index]["url"] if node else descriptor["control_url"]
+        entry = descriptor[node.role][node.index] if node else descriptor
+        url = entry.get("url") or entry["control_url"]
         with contextlib.closing(http.client.HTTPConnection(urlsplit(url).netloc, timeout=timeout_s)) as connection:
             yield connection
 
@@ -123,32 +140,43 @@ class Network:
         return self.send_request(node, "GET", path, None, {}, timeout_s)
 
     def post_records(
-        self, gateway: Node, body: bytes, key: str | None, age_s: float, *, allow_late: bool
+        self, gateway: Node, body: bytes, key: str | None, age_s: float, timeout_s: float, *, allow_late: bool
     ) -> tuple[int, bytes]:
         headers = {"Idempotency-Key": key, "Wildgate-Retry-Age": str(int(age_s * 1000))} if key else {}
         if token := self.cached_descriptor[1].get("write_token"):
             headers["Authorization"] = f"Bearer {token}"
         path = "/v1/records?allow_late=true" if allow_late else "/v1/records"
-        return self.send_request(gateway, "POST", path, body, headers, REQUEST_TIMEOUT_S)
+        return self.send_request(gateway, "POST", path, body, headers, timeout_s)
 
     def start_fault(self, fault: Any) -> Any:
         """Returns the fault's id once it is in force."""
         return json.loads(self.call_control_api("POST", "/v1/faults", json.dumps(fault).encode()))["id"]
 
+    def read_state(self) -> Any:
+        return json.loads(self.call_control_api("GET", "/v1/network", None))
+
+    def get_fault(self, fault_id: Any) -> Any:
+        faults = json.loads(self.call_control_api("GET", "/v1/faults", None))["faults"]
+        return next(fault for fault in faults if fault["id"] == fault_id)
+
     def get_request_count(self, fault_id: Any) -> int:
         """Returns the count of requests that a fault in force has selected."""
-        faults = json.loads(self.call_control_api("GET", "/v1/faults", None))["faults"]
-        return next(int(fault["request_count"]) for fault in faults if fault["id"] == fault_id)
+        return int(self.get_fault(fault_id)["request_count"])
 
     def end_fault(self, fault_id: Any) -> None:
         self.call_control_api("DELETE", f"/v1/faults/{fault_id}", None)
 
     def call_control_api(self, method: str, path: str, body: bytes | None) -> bytes:
-        headers = {"Authorization": f"Bearer {self.read_descriptor()['control_token']}"}
-        status, response = self.send_request(None, method, path, body, headers, REQUEST_TIMEOUT_S)
+        status, response = self.send_control_request(None, method, path, body)
         if not 200 <= status < 300:
             raise RuntimeError(f"{method} {path} with body {body!r} returned status {status}: {response!r}")
         return response
+
+    def send_control_request(
+        self, machine: Node | None, method: str, path: str, body: bytes | None, timeout_s: float = REQUEST_TIMEOUT_S
+    ) -> tuple[int, bytes]:
+        headers = {"Authorization": f"Bearer {self.cached_descriptor[1]['control_token']}"}
+        return self.send_request(machine, method, path, body, headers, timeout_s)
 
     def send_request(
         self, node: Node | None, method: str, path: str, body: bytes | None, headers: dict[str, str], timeout_s: float

@@ -4,8 +4,9 @@ import bisect
 import itertools
 import json
 import math
+import re
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from committee import compute_beacon_value
@@ -13,9 +14,12 @@ from final_log import FinalLog, remove_signer_count
 from history import digest_texts
 from violation import require, require_equal
 
+KIND_AND_KEY_PATTERN = re.compile(rb'\{"kind":"([^"]*)"(?:,"key":"([^"]*)")?')
+ALL_GATEWAYS = "gateways"
+
 
 class ReadChecker:
-    def __init__(self, log: FinalLog, writes: list[Any], retry_window_s: int | None) -> None:
+    def __init__(self, log: FinalLog, writes: list[Any], restarts: list[Any], retry_window_s: int | None) -> None:
         self.retry_window_s = retry_window_s
         # By request: the start of its first attempt.
         start_times = {write["request"]: write["start"] for write in sorted(writes, key=lambda write: -write["start"])}
@@ -26,10 +30,22 @@ class ReadChecker:
         # Per gateway: the time of each receipt, and the highest end position confirmed by then.
         self.receipts: dict[str, list[tuple[float, int]]] = defaultdict(lambda: [(0.0, 0)])
         for write in sorted((write for write in writes if write["status"] == 200), key=lambda write: write["end"]):
-            receipts, receipt = self.receipts[write["node"]], write["response"]
-            receipts.append((write["end"], max(receipts[-1][1], receipt["first_position"] + receipt["record_count"])))
+            end_position = write["response"]["first_position"] + write["response"]["record_count"]
+            for receipts in (self.receipts[write["node"]], self.receipts[ALL_GATEWAYS]):
+                receipts.append((write["end"], max(receipts[-1][1], end_position)))
+        self.restart_times: dict[str, list[float]] = defaultdict(list)
+        for restart in restarts:
+            for node in restart["nodes"]:
+                self.restart_times[node].append(restart["end"])
+        self.positions_by_kind_and_key: dict[tuple[str, str], list[int]] = defaultdict(list)
+        for position, record in enumerate(log.records):
+            if match := KIND_AND_KEY_PATTERN.match(record):
+                self.positions_by_kind_and_key[match[1].decode(), (match[2] or b"").decode()].append(position)
+        self.positions_by_filter: dict[str, list[int]] = {}
         self.checks: dict[str, Callable[[Any, str], None]] = {
             "page": self.check_page,
+            "filtered_page": self.check_filtered_page,
+            "draw": self.check_draw,
             "stream": self.check_stream,
             "status": self.check_status,
             "heights": self.check_heights,
@@ -42,10 +58,28 @@ class ReadChecker:
     def check_read(self, read: Any) -> None:
         self.checks[read["type"]](read, f"the {read['type']} response of {read['node']}")
 
+    def count_confirmed_records(self, node: str, time: float) -> int:
+        receipts = self.receipts[node]
+        return receipts[bisect.bisect_left(receipts, (time, 0)) - 1][1]
+
     def get_confirmed_count(self, read: Any) -> int:
-        """Returns the count of records that the node had confirmed when the read started."""
-        receipts = self.receipts[read["node"]]
-        return receipts[bisect.bisect_left(receipts, (read["start"], 0)) - 1][1]
+        """Covers the node's own receipts before the read, and all gateways' receipts before the node's start."""
+        restart_time = max((time for time in self.restart_times[read["node"]] if time < read["start"]), default=1e-9)
+        return max(
+            self.count_confirmed_records(read["node"], read["start"]),
+            self.count_confirmed_records(ALL_GATEWAYS, restart_time),
+        )
+
+    def list_matching_positions(self, record_filter: dict[str, str]) -> list[int]:
+        if (name := str(record_filter)) not in self.positions_by_filter:
+            self.positions_by_filter[name] = sorted(
+                position
+                for (kind, key), positions in self.positions_by_kind_and_key.items()
+                if (record_filter.get("kind", kind), record_filter.get("key", key)) == (kind, key)
+                and key.startswith(record_filter.get("key_prefix", ""))
+                for position in positions
+            )
+        return self.positions_by_filter[name]
 
     def require_fresh(self, read: Any, record_count: int, subject: str) -> None:
         confirmed_count = self.get_confirmed_count(read)
@@ -53,9 +87,14 @@ class ReadChecker:
         require(record_count >= confirmed_count, "freshness", detail)
 
     def render_records(self, read: Any, subject: str) -> list[bytes]:
-        start, end = read["position"], read["position"] + read["record_count"]
-        require(end <= len(self.log.records), "reads", f"{subject} ends at position {end}, after the final log")
-        return self.log.render_records(start, end)
+        return self.log.render_records(self.list_read_positions(read, subject))
+
+    def list_read_positions(self, read: Any, subject: str) -> Sequence[int]:
+        """Returns the first `record_count` positions from the read's `position` on that pass its filter."""
+        matches = self.list_matching_positions(read["filter"]) if read.get("filter") else range(len(self.log.records))
+        start = bisect.bisect_left(matches, read["position"])
+        require(start + read["record_count"] <= len(matches), "reads", f"{subject} ends after the final log")
+        return matches[start : start + read["record_count"]]
 
     def check_page(self, read: Any, subject: str) -> None:
         digest = digest_texts(self.render_records(read, subject))
@@ -63,8 +102,26 @@ class ReadChecker:
         if not read["record_count"]:
             self.require_fresh(read, read["position"], subject)
 
+    def check_filtered_page(self, read: Any, subject: str) -> None:
+        subject += f" to {read['filter']} in order {read['order']} from position {read['position']}"
+        matches, positions = self.list_matching_positions(read["filter"]), read["positions"]
+        if read["order"] == "asc":
+            start, end = read["position"], read["next_position"]
+            if not positions:
+                self.require_fresh(read, end, subject)
+        else:
+            start = 0 if read["next_position"] is None else read["next_position"] + 1
+            # The node may lack the records that it has not confirmed.
+            end = min(read["position"] + 1, max(self.get_confirmed_count(read), max(positions, default=-1) + 1))
+        expected_positions = matches[bisect.bisect_left(matches, start) : bisect.bisect_left(matches, end)]
+        expected_positions.sort(reverse=read["order"] == "desc")
+        require_equal(positions, expected_positions, "reads", f"the positions of {subject}")
+        digest = digest_texts(self.log.render_records(positions))
+        require_equal(read["digest"], digest, "reads", f"the digest of {subject}")
+
     def check_stream(self, read: Any, subject: str) -> None:
-        events = enumerate(self.render_records(read, subject), read["position"])
+        positions = self.list_read_positions(read, subject)
+        events = zip(positions, self.log.render_records(positions), strict=True)
         digest = digest_texts(b"%d %s" % event for event in events)
         require_equal(read["digest"], digest, "reads", f"the digest of {subject} from position {read['position']}")
 
@@ -80,8 +137,7 @@ class ReadChecker:
         require_equal(status["record_count"], record_count, "reads", f"record_count in {subject} {status}")
         leader, _ = self.log.beacon.compute_leader(status["view"])
         require(status["leader"] in (leader, None), "leaders", f"{subject} is {status}; expected leader {leader}")
-        if status["ready"]:
-            self.require_fresh(read, record_count, subject)
+        self.require_fresh(read, record_count, subject)
 
     def check_heights(self, read: Any, subject: str) -> None:
         quorum = self.log.committee.quorum
@@ -89,6 +145,9 @@ class ReadChecker:
             require_equal(remove_signer_count(summary), self.get_summary(height, subject), "reads", subject)
             detail = f"signer_count of height {height} in {subject} is {summary['signer_count']}; expected {quorum}"
             require(height == 0 or summary["signer_count"] >= quorum, "saved", detail)
+
+    def check_draw(self, read: Any, subject: str) -> None:
+        self.check_draws(read | {"body": {"draws": [read["body"]]}}, subject)
 
     def check_draws(self, read: Any, subject: str) -> None:
         first_index = bisect.bisect_left(self.draw_positions, read["position"])
@@ -127,7 +186,7 @@ class ReadChecker:
         if read["status"] == 410:
             self.check_removal(read, detail)
             return
-        may_be_absent = read["path"].startswith(("/v1/proofs/", "/drand/"))
+        may_be_absent = read["path"].startswith(("/v1/proofs/", "/v1/draws/", "/drand/"))
         require(read["status"] == 503 or (read["status"] == 404 and may_be_absent), "reads", detail)
         if read["status"] == 404 and "position" in read:
             self.require_fresh(read, read["position"], subject)
@@ -139,7 +198,14 @@ class ReadChecker:
             require(read["height"] < problem["first_height"], "retention", detail)
             last_height = problem["first_height"] - 1
         else:
-            require(read["position"] < problem["first_position"], "retention", detail)
+            if read.get("order") == "desc":
+                # A descending page reaches the removed history if it has no match before.
+                positions = range(problem["first_position"], min(read["position"] + 1, self.get_confirmed_count(read)))
+                require(
+                    not any(p in positions for p in self.list_matching_positions(read["filter"])), "retention", detail
+                )
+            else:
+                require(read["position"] < problem["first_position"], "retention", detail)
             last_height = self.log.record_heights[problem["first_position"] - 1]
         index = bisect.bisect(self.saved_times, (last_height, math.inf))
         age_s = read["end"] - self.saved_times[index - 1][1] if index else math.inf

@@ -7,6 +7,7 @@ import threading
 import time
 from collections.abc import Iterator
 from typing import Any
+from urllib.parse import urlencode
 
 from history import HistoryWriter, digest_texts
 from network import CONNECTION_ERRORS, NO_RESPONSE, POLL_INTERVAL_S, REQUEST_TIMEOUT_S, Network, Node
@@ -14,7 +15,7 @@ from writers import Writers
 
 # A paused node never answers, and a reader must move on.
 READ_TIMEOUT_S = 3.0
-PAGE_PREFIX, PAGE_SUFFIX = b'{"records":[', b"]}"
+PAGE_PREFIX = b'{"records":['
 MAX_STREAM_EVENT_GROUP_SIZE = 1000
 STREAM_LIFETIME_S = 5.0
 SAMPLE_INTERVAL_S = 0.2
@@ -27,6 +28,7 @@ class Reader:
         self.network, self.history, self.writers, self.gateway = network, history, writers, gateway
         self.page_position = self.stream_position = self.next_height = self.draw_position = 0
         self.record_count = 0
+        self.stream_filter: dict[str, str] = {}
         # The duration of the last read, by thread and event type.
         self.read_durations_s: dict[tuple[int, str], float] = {}
 
@@ -54,8 +56,11 @@ class Reader:
                 self.skip_removed(event_type, json.loads(text), fields)
             return None
         body = json.loads(text)
-        if event_type == "page":
-            digest = digest_texts([text.removeprefix(PAGE_PREFIX).removesuffix(PAGE_SUFFIX)])
+        if "records" in body:
+            digest = digest_texts([text.removeprefix(PAGE_PREFIX).rpartition(b"]")[0]])
+            if event_type == "filtered_page":
+                fields["positions"] = [record["position"] for record in body["records"]]
+                fields["next_position"] = body.get("next_position")
             self.history.append_event(event_type, record_count=len(body["records"]), digest=digest, **fields)
         else:
             self.history.append_event(event_type, body=body, **fields)
@@ -104,7 +109,9 @@ class Reader:
     def read_stream_events(self, node: Node, is_stopped: threading.Event) -> Iterator[tuple[int, bytes]]:
         headers = {"Last-Event-ID": str(self.stream_position - 1)} if self.stream_position else {}
         with self.network.connect(node, self.get_timeout("stream")) as connection:
-            connection.request("GET", "/v1/records/stream?from=0", headers=headers)
+            connection.request(
+                "GET", f"/v1/records/stream?{urlencode({'from': 0} | self.stream_filter)}", headers=headers
+            )
             stream_socket, response, remainder = connection.sock, connection.getresponse(), b""
             if response.status == 410:
                 text, now = response.read().decode(), time.monotonic()
@@ -126,9 +133,14 @@ class Reader:
         """Empties `group`. Each id is digested with its data, and `position` is what the reader expects."""
         if group:
             digest = digest_texts(b"%d %s" % event for event in group)
-            position, self.stream_position = self.stream_position, self.stream_position + len(group)
+            position, self.stream_position = self.stream_position, group[-1][0] + 1
             self.history.append_event(
-                "stream", node=str(node), position=position, record_count=len(group), digest=digest
+                "stream",
+                node=str(node),
+                position=position,
+                record_count=len(group),
+                digest=digest,
+                filter=self.stream_filter,
             )
             group.clear()
 
@@ -153,3 +165,60 @@ class Reader:
             if draw["status"] != "ready":
                 break
             self.draw_position = draw["position"] + 1
+
+
+class FailoverReader(Reader):
+    """Sends each request to a random gateway or honest validator. Its stream has a filter."""
+
+    def __init__(self, network: Network, history: HistoryWriter, writers: Writers) -> None:
+        super().__init__(network, history, writers, None)
+        self.stream_filter = {"key_prefix": "table/3"}
+
+    def select_node(self) -> Node:
+        return random.choice([*self.network.list_gateways(), super().select_node()])
+
+    def sample_routes(self, is_stopped: threading.Event) -> None:
+        while not is_stopped.wait(SAMPLE_INTERVAL_S):
+            self.read_filtered_page()
+            if end_position := self.writers.draw_end_position:
+                self.fetch_body("draw", f"/v1/draws/{end_position - 1}?wait=100ms", position=end_position - 1)
+
+    def sample_operators(self, is_stopped: threading.Event) -> None:
+        while not is_stopped.wait(SAMPLE_INTERVAL_S):
+            for operator in self.network.list_nodes("operators"):
+                self.read_operator(Node("operators", operator["index"]))
+
+    def read_filtered_page(self) -> None:
+        record_filter = {random.choice(["key", "key_prefix"]): f"table/{2 ** random.randrange(10)}"}
+        record_filter |= random.choice([{}, {"kind": "bet"}])
+        end_position, order = self.writers.end_position, random.choice(["asc", "desc"])
+        position = random.choice([end_position, max(end_position - 100, 0), random.randint(0, end_position)])
+        path = f"/v1/records?{urlencode(record_filter)}&from={position}&order={order}&limit={random.choice([1, 50])}"
+        self.fetch_body("filtered_page", path, position=position, filter=record_filter, order=order)
+
+    def read_operator(self, operator: Node) -> None:
+        """An operator may lie or stall, so its response only shows that a true value was public."""
+        status, text = self.network.fetch_path(operator, "/public/latest", SAMPLE_INTERVAL_S)
+        if status == 200 and (body := json.loads(text))["round"] != self.writers.public_round:
+            self.history.append_event("public_round", end=time.monotonic(), body=body)
+            self.writers.public_round = body["round"]
+
+
+class RestartProbe:
+    """Polls each restarted node, so that the history has its first successful read."""
+
+    def __init__(self, network: Network, history: HistoryWriter, writers: Writers) -> None:
+        self.network, self.history, self.writers = network, history, writers
+        self.restarted_nodes: set[Node] = set()
+
+    def record_restart(self, nodes: list[Node]) -> None:
+        """`nodes` must be down, and start afterwards."""
+        self.history.append_event("restart", nodes=list(map(str, nodes)), end=time.monotonic())
+        self.restarted_nodes.update(nodes)
+
+    def poll_nodes(self, is_stopped: threading.Event) -> None:
+        while not is_stopped.wait(POLL_INTERVAL_S):
+            for node in self.restarted_nodes.copy():
+                reader = Reader(self.network, self.history, self.writers, node)
+                if not is_stopped.is_set() and reader.fetch_body("status", "/v1/status"):
+                    self.restarted_nodes.discard(node)

@@ -9,7 +9,8 @@ import pytest
 
 from bn254 import hash_to_curve
 from encoding import hash_bytes
-from final_log import FinalLog, read_json_lines
+from final_log import FinalLog
+from history import read_json_lines
 from violation import ViolationError
 
 VECTORS_PATH = Path(__file__).parents[2] / "docs" / "vectors" / "export.jsonl"

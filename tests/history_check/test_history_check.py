@@ -13,8 +13,8 @@ from typing import Any
 import pytest
 
 from checker import check_directory, check_history
-from final_log import FinalLog, read_json_lines
-from history import EXPORT_FILE_NAME, HISTORY_FILE_NAME
+from final_log import FinalLog
+from history import EXPORT_FILE_NAME, HISTORY_FILE_NAME, read_json_lines
 from network import Network
 from readers import READ_TIMEOUT_S
 from recorder import Workload, record_new_network

@@ -6,8 +6,8 @@ from pathlib import Path
 import pytest
 
 from checker import check_directory, check_history
-from final_log import FinalLog, read_json_lines
-from history import EXPORT_FILE_NAME, HISTORY_FILE_NAME
+from final_log import FinalLog
+from history import EXPORT_FILE_NAME, HISTORY_FILE_NAME, read_json_lines
 from network import Network
 from recorder import Workload, record_new_network
 from violation import ViolationError

@@ -18,6 +18,7 @@ REQUEST_ID_PATTERN = re.compile(rb'"data":\{"request":"([0-9a-f-]+)"')
 @dataclass(frozen=True)
 class SavedRequest:
     first_position: int
+    last_position: int
     first_attempt_time: float
     receipt_time: float
     """Infinite if the client never got a receipt."""
@@ -111,7 +112,9 @@ def check_saved_request(log: FinalLog, attempts: list[Any], positions: range) ->
         min(attempt["start"] for attempt in attempts),
         positions[-1] if is_timely_draw else None,
     )
-    return SavedRequest(positions.start, first_attempt_time, receipt_time, request["has_selected_key"], draw_position)
+    return SavedRequest(
+        positions.start, positions[-1], first_attempt_time, receipt_time, request["has_selected_key"], draw_position
+    )
 
 
 def check_real_time_order(saved_requests: list[SavedRequest]) -> None:
@@ -129,3 +132,23 @@ def check_fault_interval(interval: Any, saved_requests: list[SavedRequest]) -> N
     detail = f"{saved_count} requests were sent and saved in the {end - start:.1f} s of faults {interval['faults']}"
     require(interval["has_quorum"] or not saved_count, "saved", detail)
     require(saved_count or not interval["expects_progress"], "live", detail)
+
+
+def check_late_flags(log: FinalLog, public_rounds: list[Any], saved_requests: list[SavedRequest]) -> int:
+    """A draw that was first sent after an operator had served its round's value is late. Returns their count."""
+    public_times: dict[int, float] = {}
+    for event in public_rounds:
+        _, entry = log.beacon.rounds.get(event["body"]["round"], (0, {}))
+        if entry.get("group_signature") == event["body"]["signature"]:
+            public_times.setdefault(event["body"]["round"], event["end"])
+    late_count = 0
+    for request in saved_requests:
+        draw = log.draws.get(request.last_position)
+        if (
+            draw
+            and draw["status"] == "ready"
+            and public_times.get(draw["round"], math.inf) < request.first_attempt_time
+        ):
+            require(draw["late"], "beacon", f"draw {draw} was sent after its round was public")
+            late_count += 1
+    return late_count

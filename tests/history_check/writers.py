@@ -13,7 +13,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 
 from history import HistoryWriter, digest_texts
-from network import NO_RESPONSE, POLL_INTERVAL_S, Network, Node
+from network import NO_RESPONSE, POLL_INTERVAL_S, REQUEST_TIMEOUT_S, Network, Node
 
 REQUESTS_PER_SECOND = 100
 MAX_CONCURRENT_REQUEST_COUNT = 512
@@ -40,13 +40,18 @@ class Request:
     creation_time: float = dataclasses.field(default_factory=time.monotonic)
     key_time: float | None = None
     """The `creation_time` of an earlier request with the same key."""
+    allow_late: bool = False
+    """Applies to the first attempt."""
+    timeout_s: float = REQUEST_TIMEOUT_S
+    """Applies to the first attempt."""
+    is_pinned: bool = True
+    """With SELECTED_KEY it stays at its gateway, because only the gateway that selected it has its `retry_window`."""
 
     def has_selected_key(self) -> bool:
         return any(f'"key":"{SELECTED_KEY}"'.encode() in record for record in self.records)
 
     def move_to_gateway(self, gateway: Node) -> "Request":
-        """A request with SELECTED_KEY stays, because only the gateway that selected it has its `retry_window`."""
-        return self if self.has_selected_key() else dataclasses.replace(self, gateway=gateway)
+        return self if self.is_pinned and self.has_selected_key() else dataclasses.replace(self, gateway=gateway)
 
 
 class Writers:
@@ -72,6 +77,8 @@ class Writers:
         self.end_position = self.draw_end_position = 0
         # Written by the status readers.
         self.next_draw_round = 0
+        # The latest round that an operator has served.
+        self.public_round = 0
         # `newest_saved_time` of each gateway.
         self.gateway_saved_times: defaultdict[Node, float] = defaultdict(float)
 
@@ -145,12 +152,13 @@ class Writers:
         Each retry goes to a random gateway, because an idempotency key applies to the whole network.
         """
         self.start_notifications.put(None)
-        allow_late = False
+        allow_late = request.allow_late
         while (status := self.send_attempt(request, allow_late=allow_late)) in UNKNOWN_STATUSES + UNAVAILABLE_STATUSES:
             allow_late |= status in UNKNOWN_STATUSES and request.has_draw and not request.refusal_status
             if request.key is None or self.is_aborted.wait(RETRY_INTERVAL_S):
                 return
             request = request.move_to_gateway(self.retry_random.choice(self.network.list_gateways()))
+            request = dataclasses.replace(request, timeout_s=REQUEST_TIMEOUT_S)
         if status == 200 and request.key and request.request_id not in self.sampled_request_ids:
             if request.request_id.endswith("0"):
                 self.sampled_request_ids.add(request.request_id)
@@ -162,7 +170,9 @@ class Writers:
     def send_attempt(self, request: Request, *, allow_late: bool) -> int:
         start, body = time.monotonic(), b'{"records":[%s]}' % b",".join(request.records)
         age_s = start - (request.key_time or request.creation_time)
-        status, response = self.network.post_records(request.gateway, body, request.key, age_s, allow_late=allow_late)
+        status, response = self.network.post_records(
+            request.gateway, body, request.key, age_s, request.timeout_s, allow_late=allow_late
+        )
         if receipt := json.loads(response) if status == 200 else None:
             end_position = receipt["first_position"] + receipt["record_count"]
             self.end_position = max(self.end_position, end_position)
@@ -195,3 +205,26 @@ class Writers:
         for future in self.futures:
             if not future.cancelled():
                 future.result()
+
+
+class VariedWriters(Writers):
+    """Adds large records, short timeouts and draws on public rounds, and keeps each request for retries on a copy."""
+
+    def __init__(self, network: Network, history: HistoryWriter, seed: int, rate: int) -> None:
+        super().__init__(network, history, seed, rate)
+        self.keyed_requests: dict[str, Request] = {}
+
+    def create_requests(self, record_count: int) -> list[Request]:
+        requests = super().create_requests(record_count)
+        if self.public_round and self.random.randrange(40) == 0:
+            requests.append(dataclasses.replace(self.create_request(1, self.public_round), allow_late=True))
+        self.keyed_requests |= {r.request_id: r for r in requests if r.key and not r.refusal_status}
+        return requests
+
+    def create_request(self, record_count: int, draw_round: int | None = None) -> Request:
+        request = super().create_request(record_count, draw_round)
+        if self.random.randrange(40) == 0:
+            index, padding = self.random.randrange(record_count), self.random.randbytes(2 ** self.random.randrange(17))
+            request.records[index] = request.records[index].replace(b'"nonce":"', b'"nonce":"' + padding.hex().encode())
+        timeout_s = self.random.choice([REQUEST_TIMEOUT_S, 2 ** self.random.uniform(-6, 1)])
+        return dataclasses.replace(request, timeout_s=timeout_s, is_pinned=False)
