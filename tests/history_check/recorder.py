@@ -96,6 +96,7 @@ def record_copy(original: "Recorder", snapshot: Snapshot) -> None:
     network = Network(original.network.binary, output_directory / "network")
     network.launch_prefix = original.network.launch_prefix
     workload = replace(original.workload, seed=original.workload.seed + 1, schedule="restart", snapshot_count=0)
+    downtime_s = time.monotonic() - snapshot.end
     network.launch("--from", str(snapshot.path))
     try:
         recorder = Recorder(network, workload, output_directory, is_owner=True)
@@ -105,7 +106,7 @@ def record_copy(original: "Recorder", snapshot: Snapshot) -> None:
             recorder.exports.export_network()
             recorder.exports.add_removed_history(original.exports)
         events.append({"type": "restart", "nodes": list(map(str, network.list_honest_nodes())), "end": snapshot.start})
-        recorder.record_history(events, select_retries(original.writers, events))
+        recorder.record_history(events, select_retries(original.writers, events, downtime_s))
     finally:
         network.stop()
 

@@ -37,6 +37,8 @@ class SnapshotSeries:
     def take_periodically(self, is_stopped: threading.Event) -> None:
         while not is_stopped.wait(self.random.uniform(0, MAX_SNAPSHOT_INTERVAL_S)):
             self.take_snapshot()
+        if not self.written_count:
+            self.take_snapshot()
 
     def take_snapshot(self) -> None:
         path, start = self.directory / f"{self.written_count}.snapshot", time.monotonic()
@@ -79,8 +81,11 @@ def list_inherited_events(events: list[Any], snapshot: Snapshot) -> list[Any]:
     return [*writes, *public_rounds, {"type": "original_draws", "draws": list(draws.values())}]
 
 
-def select_retries(original: VariedWriters, inherited_events: list[Any]) -> list[Request]:
-    """Returns each request without a receipt before the snapshot, and the nearest ones before and after those."""
+def select_retries(original: VariedWriters, inherited_events: list[Any], downtime_s: float) -> list[Request]:
+    """Returns each request without a receipt before the snapshot, and samples of the earlier and later ones.
+
+    Their ages exclude `downtime_s`, because a retry window counts only the time for which the network runs.
+    """
     writes = [event for event in inherited_events if event["type"] == "write"]
     sent_ids = {write["request"] for write in writes}
     saved_ids = {write["request"] for write in writes if write["status"] == 200}
@@ -92,4 +97,10 @@ def select_retries(original: VariedWriters, inherited_events: list[Any]) -> list
         *(request for request in requests if request.request_id in sent_ids and request.request_id not in saved_ids),
         *[request for request in requests if request.request_id not in sent_ids][:RETRY_SAMPLE_SIZE],
     ]
-    return [dataclasses.replace(request, allow_late=request.has_draw) for request in retries]
+    now = time.monotonic()
+    return [
+        dataclasses.replace(
+            request, allow_late=request.has_draw, creation_time=min(request.creation_time + downtime_s, now)
+        )
+        for request in retries
+    ]

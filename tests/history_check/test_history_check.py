@@ -149,6 +149,20 @@ def lose_unsaved_write(events: list[Any]) -> None:
     refused.update(status=504, response="fault 1 (lose_response) lost the answer")
 
 
+def restart_before_old_status(events: list[Any]) -> None:
+    status = find_event(events, "status", lambda event: event["node"].startswith("validators/"))
+    status["start"] = math.inf
+    events.insert(1, {"type": "restart", "nodes": [status["node"]], "end": sys.float_info.max})
+
+
+def find_filtered_page(events: list[Any], order: str) -> Any:
+    return find_event(events, "filtered_page", lambda event: event["order"] == order and len(event["positions"]) > 1)
+
+
+def publish_rounds_before_draws(events: list[Any]) -> None:
+    events[1:1] = [event | {"type": "public_round", "end": 0} for event in events if event["type"] == "drand"]
+
+
 HISTORY_EDITS: dict[str, tuple[str, Edit]] = {
     "lost_write": ("durable", lambda events: events.insert(1, list_receipts(events)[0] | {"request": "lost"})),
     "wrong_receipt": ("saved", lambda events: list_receipts(events)[0]["response"].update(height=0)),
@@ -163,6 +177,16 @@ HISTORY_EDITS: dict[str, tuple[str, Edit]] = {
     "forked_page": ("reads", lambda events: find_event(events, "page").update(digest="")),
     "gap_in_stream": ("reads", lambda events: find_event(events, "stream").update(position=1)),
     "stale_page": ("freshness", empty_page_after_receipt),
+    "stale_status_after_restart": ("freshness", restart_before_old_status),
+    "gap_in_filtered_page": ("reads", lambda events: find_filtered_page(events, "asc")["positions"].pop(0)),
+    "gap_in_descending_page": ("reads", lambda events: find_filtered_page(events, "desc")["positions"].pop()),
+    "altered_filtered_page": ("reads", lambda events: find_filtered_page(events, "asc").update(digest="")),
+    "altered_filtered_stream": (
+        "reads",
+        lambda events: find_event(events, "stream", lambda e: e["filter"]).update(filter={}),
+    ),
+    "false_round_of_one_draw": ("draws", lambda events: find_event(events, "draw")["body"].update(round=0)),
+    "timely_draw_on_public_round": ("beacon", publish_rounds_before_draws),
     "false_beacon_state": ("reads", lambda events: find_beacon_height(events).update(beacon={"status": "missing"})),
     "small_certificate": ("saved", lambda events: find_beacon_height(events).update(signer_count=6)),
     "false_drand_value": ("beacon", lambda events: find_event(events, "drand")["body"].update(randomness="")),
