@@ -33,6 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--gateways", type=int, default=2, help="of a new network (default: 2)")
     parser.add_argument("--combined", action="store_true", help="fail validators and gateways at the same time")
     parser.add_argument("--machines", type=int, help="fail whole machines, of which a new network has this many")
+    parser.add_argument("--power-loss", action="store_true", help="a SIGKILL of all processes loses unsynced writes")
     parser.add_argument("--snapshots", type=int, default=0, help="take snapshots throughout, and restore this many")
     parser.add_argument("--cores", metavar="LIST", help="pin a new network to these cores, such as 0-3")
     parser.add_argument("--seed", type=int, default=1)
@@ -67,6 +68,10 @@ def run_command(arguments: argparse.Namespace) -> int:
                 from machines import MachineNetwork
 
                 network = MachineNetwork(stack, arguments.binary, network.data_directory, arguments.machines)
+            elif arguments.power_loss:
+                from power_loss import PowerLossNetwork
+
+                network = PowerLossNetwork(stack, arguments.binary, network.data_directory, arguments.cores)
             if arguments.attach:
                 Recorder(network, workload, output_directory, is_owner=False).record_history()
             else:

@@ -15,7 +15,7 @@ class CombinedFaultInjector(FaultInjector):
     def run_schedule(self, *, can_kill_network: bool) -> None:
         faults = [fault for fault in self.list_node_faults() if "validators" in fault]
         steps: list[Callable[[], None]] = [functools.partial(self.apply_combination, fault) for fault in faults]
-        steps += [self.interrupt_gateways] * 2 + [self.kill_and_resume] * (2 * can_kill_network)
+        steps += [self.interrupt_gateways] * 2 + [self.kill_and_resume] * (4 * can_kill_network)
         self.run_steps(steps)
 
     def run_steps(self, steps: list[Callable[[], None]]) -> None:

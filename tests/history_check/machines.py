@@ -1,19 +1,17 @@
-"""A network on machines that run `wildgate join` in network namespaces. It needs root and `nft`."""
+"""A network on machines that run `wildgate join`, each with its own namespace and disk. It needs root and `nft`."""
 
 import contextlib
 import random
 import shutil
-import sys
+import signal
 import time
 from pathlib import Path
 from typing import Any
 
 from faults import PROGRESS_TIMEOUT_S
+from isolation import fleet, namespaces, processes
 from network import NO_RESPONSE, POLL_INTERVAL_S, REQUEST_TIMEOUT_S, Network, Node
-
-sys.path.append(str(Path(__file__).parents[1] / "regressions"))
-
-from harness import fleet, namespaces, processes  # type: ignore[import-not-found]
+from power_loss import mount_image
 
 
 class MachineNetwork(Network):
@@ -27,6 +25,7 @@ class MachineNetwork(Network):
         fleet.BINARY = binary
         self.fleet = fleet.Fleet.create_with_namespaces(stack, data_directory.parent, machine_count)
         self.machines = [Node("machines", index) for index in range(machine_count)]
+        self.images = [mount_image(stack, self.fleet.get_machine_directory(index)) for index in range(machine_count)]
         self.joins: dict[Node, Any] = {}
         # The machines that get no control request.
         self.failed_machines: set[Node] = set()
@@ -44,16 +43,26 @@ class MachineNetwork(Network):
 
     def kill_processes(self) -> None:
         for machine in self.machines:
+            self.signal_machine(machine, signal.SIGSTOP)
+        for machine in self.machines:
             self.kill_machine(machine)
 
     def start_machine(self, machine: Node) -> None:
         self.joins[machine] = self.fleet.join_machine(machine.index)
 
     def kill_machine(self, machine: Node) -> None:
+        """Loses the unsynced writes, as a power loss does."""
+        self.signal_machine(machine, signal.SIGSTOP)
+        self.images[machine.index].discard_unsynced_writes()
         self.joins[machine].kill_processes()
+        self.images[machine.index].remount_image()
 
     def delete_directory(self, machine: Node) -> None:
-        shutil.rmtree(self.fleet.get_machine_directory(machine.index))
+        for path in self.fleet.get_machine_directory(machine.index).iterdir():
+            if path.is_dir():
+                shutil.rmtree(path)
+            else:
+                path.unlink()
 
     def signal_machine(self, machine: Node, signal_number: int) -> None:
         processes.send_signal(self.joins[machine].list_pids(), signal_number)

@@ -70,8 +70,8 @@ class Network:
         return self.cached_descriptor[1]
 
     def list_nodes(self, role: str) -> Any:
-        # network.json is absent during a restart, which changes no index.
-        with contextlib.suppress(FileNotFoundError):
+        # network.json is unreadable during a restart, which changes no index.
+        with contextlib.suppress(OSError):
             self.read_descriptor()
         return self.cached_descriptor[1][role]
 
@@ -107,14 +107,19 @@ class Network:
     def kill_processes(self) -> None:
         """Sends SIGKILL to every process, and deletes the gateways' data."""
         self.has_addresses.clear()
-        descriptor = self.read_descriptor()
+        self.send_sigkill(self.read_descriptor())
+        self.delete_gateway_data()
+
+    def send_sigkill(self, descriptor: Any) -> None:
         nodes = [node for role in ("validators", "gateways", "operators") for node in descriptor[role]]
         pids = [descriptor["supervisor_pid"], *(node["pid"] for node in nodes if node["pid"])]
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
         wait_until(lambda: not any(map(is_process_running, pids)), REQUEST_TIMEOUT_S)
-        for gateway in descriptor["gateways"]:
+
+    def delete_gateway_data(self) -> None:
+        for gateway in self.list_nodes("gateways"):
             shutil.rmtree(gateway["data_dir"])
 
     def signal_gateways(self, indexes: list[int], signal_number: int) -> None:

@@ -13,20 +13,23 @@ from pathlib import Path
 # By name: the core count and the options. The longest runs come first.
 PROFILES = {
     "full_size": (4, "--fault-seconds 2"),
-    "learners": (4, "--combined --hostile 20 --rate 5000 --beacon-mode on_demand --snapshots 1"),
+    "learners": (4, "--combined --hostile 20 --rate 5000 --beacon-mode on_demand --power-loss"),
     "relays": (3, "--combined --validators 49 --hostile 12 --rate 2000 --relays --snapshots 1"),
     "machines": (2, "--machines 5 --validators 20 --hostile 2 --rate 1000 --snapshots 2"),
     "machines_with_relays": (
         3,
         "--machines 7 --validators 28 --hostile 5 --rate 1000 --relays --beacon-mode on_demand",
     ),
-    "failover": (2, "--combined --validators 16 --hostile 2 --rate 2000 --gateways 3 --snapshots 3"),
+    "failover": (2, "--combined --validators 16 --hostile 2 --rate 2000 --gateways 3 --snapshots 3 --power-loss"),
     "failover_on_demand": (
         2,
         "--combined --validators 10 --hostile 1 --rate 2000 --gateways 4 --beacon-mode on_demand",
     ),
     "retry_window": (2, "--combined --validators 13 --hostile 2 --rate 1000 --retry-window 20 --snapshots 1"),
-    "retained_size": (2, "--combined --validators 13 --hostile 1 --rate 2000 --retry-window 20 --retain 48"),
+    "retained_size": (
+        2,
+        "--combined --validators 13 --hostile 1 --rate 2000 --retry-window 20 --retain 48 --power-loss",
+    ),
 }
 
 
