@@ -14,8 +14,9 @@ import pytest
 
 from checker import check_directory, check_history
 from final_log import FinalLog
-from history import EXPORT_FILE_NAME, HISTORY_FILE_NAME, read_json_lines
+from history import EXPORT_FILE_NAME, HISTORY_FILE_NAME, digest_texts, read_json_lines
 from network import Network
+from read_checks import ReadChecker
 from readers import READ_TIMEOUT_S
 from recorder import Workload, record_new_network
 from violation import ViolationError
@@ -155,8 +156,8 @@ def restart_before_old_status(events: list[Any]) -> None:
     events.insert(1, {"type": "restart", "nodes": [status["node"]], "end": sys.float_info.max})
 
 
-def find_filtered_page(events: list[Any], order: str) -> Any:
-    return find_event(events, "filtered_page", lambda event: event["order"] == order and len(event["positions"]) > 1)
+def find_stream(events: list[Any], *, has_filter: bool) -> Any:
+    return find_event(events, "stream", lambda event: bool(event["filter"]) == has_filter)
 
 
 def publish_rounds_before_draws(events: list[Any]) -> None:
@@ -175,16 +176,11 @@ HISTORY_EDITS: dict[str, tuple[str, Edit]] = {
     "saved_invalid_request": ("refusals", lambda events: edit_attempts(events, refusal_status=400)),
     "reordered_writes": ("agreement", reverse_real_time_order),
     "forked_page": ("reads", lambda events: find_event(events, "page").update(digest="")),
-    "gap_in_stream": ("reads", lambda events: find_event(events, "stream").update(position=1)),
+    "gap_in_stream": ("reads", lambda events: find_stream(events, has_filter=False).update(position=1)),
     "stale_page": ("freshness", empty_page_after_receipt),
     "stale_status_after_restart": ("freshness", restart_before_old_status),
-    "gap_in_filtered_page": ("reads", lambda events: find_filtered_page(events, "asc")["positions"].pop(0)),
-    "gap_in_descending_page": ("reads", lambda events: find_filtered_page(events, "desc")["positions"].pop()),
-    "altered_filtered_page": ("reads", lambda events: find_filtered_page(events, "asc").update(digest="")),
-    "altered_filtered_stream": (
-        "reads",
-        lambda events: find_event(events, "stream", lambda e: e["filter"]).update(filter={}),
-    ),
+    "altered_filtered_page": ("reads", lambda events: find_event(events, "filtered_page").update(digest="")),
+    "altered_filtered_stream": ("reads", lambda events: find_stream(events, has_filter=True).update(digest="")),
     "false_round_of_one_draw": ("draws", lambda events: find_event(events, "draw")["body"].update(round=0)),
     "timely_draw_on_public_round": ("beacon", publish_rounds_before_draws),
     "false_beacon_state": ("reads", lambda events: find_beacon_height(events).update(beacon={"status": "missing"})),
@@ -220,3 +216,21 @@ def test_request_that_is_saved_twice_fails(output_directory: Path, final_log: Fi
     log.records = [*final_log.records, final_log.records[0]]
     with pytest.raises(ViolationError, match=r"^idempotency: "):
         check_history(list(read_json_lines(output_directory / HISTORY_FILE_NAME)), log)
+
+
+@pytest.mark.parametrize("order", ["asc", "desc"])
+def test_filtered_page_with_a_gap_fails(final_log: FinalLog, order: str) -> None:
+    checker = ReadChecker(final_log, [], [], None)
+    first, second, third = [p for p, record in enumerate(final_log.records) if b'"key":"table/1"' in record][:3]
+    page = {"type": "filtered_page", "node": "gateways/0", "start": 1, "filter": {"key": "table/1"}, "order": order}
+    page |= (
+        {"position": 0, "next_position": third + 1} if order == "asc" else {"position": third, "next_position": None}
+    )
+
+    def check_page(positions: list[int]) -> None:
+        positions.sort(reverse=order == "desc")
+        checker.check_read(page | {"positions": positions, "digest": digest_texts(final_log.render_records(positions))})
+
+    check_page([first, second, third])
+    with pytest.raises(ViolationError, match=r"^reads: the positions "):
+        check_page([first, third])
