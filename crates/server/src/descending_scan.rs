@@ -34,8 +34,13 @@ pub(crate) async fn read_descending_page(mut reader: ReadState, scan: Scan) -> R
     let mut queue = (reader.find_region(end_position), size);
     loop {
         reader.region = queue.0;
-        let (position, page) =
-            reader.schedule_batch_read(queue.1, |reader| cursor.clone().read_step(reader)).await?;
+        let first_position = reader.index.read_retained().first_position;
+        let step = reader.schedule_batch_read(queue.1, |reader| cursor.clone().read_step(reader)).await;
+        // A removal fails a step whose window it cuts, although the rest of that window may have matches.
+        if step.is_err() && reader.check_retained(first_position).is_err() {
+            continue;
+        }
+        let (position, page) = step?;
         if let Some(page) = page {
             let mut response = reader.build_json_response(page);
             response.extensions_mut().insert(ReadCursor::Page(position.0..end_position.0));
@@ -142,9 +147,11 @@ mod tests {
 
     use rand::{Rng, SeedableRng};
     use wildgate_payload::LabelFilter;
+    use wildgate_types::Height;
 
     use super::*;
     use crate::loaded_batch::EntryKind;
+    use crate::retained::RetainedLog;
     use crate::scan::ScanFormat;
     use crate::scheduler::BatchAccess;
     use crate::test_log::TestLog;
@@ -221,6 +228,27 @@ mod tests {
         assert!(tokio::time::timeout(std::time::Duration::from_millis(300), &mut long_scan).await.is_err());
         drop(bulk_read);
         assert_eq!(long_scan.await.positions, Vec::from_iter((0..20).rev().map(|index| index * 1_000)));
+    }
+
+    #[tokio::test]
+    async fn removal_during_the_scan_keeps_the_remaining_matches() {
+        for load_count in 0..15 {
+            let (log, reader) = TestLog::create_reader();
+            (0..15).for_each(|_| log.append_batch([format_record("a")]));
+            let remove_history = async {
+                while log.load_count.load(Ordering::Relaxed) < load_count {
+                    tokio::task::yield_now().await;
+                }
+                let (first_record_height, first_position) = (Height(4), Position(3));
+                reader.index.set_retained(RetainedLog {
+                    first_record_height,
+                    first_position,
+                    ..Default::default()
+                });
+            };
+            let (page, ()) = tokio::join!(read_page(&reader, Some("a"), u64::MAX, 20), remove_history);
+            assert_eq!(page.positions[..12], Vec::from_iter((3..15).rev()), "removal at load {load_count}");
+        }
     }
 
     #[tokio::test]
