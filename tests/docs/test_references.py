@@ -81,8 +81,8 @@ def test_journal_index_lists_every_decision() -> None:
 
 
 def test_listed_tests_exist() -> None:
-    sources = (path.read_text() for path in REPOSITORY.glob("crates/**/*.rs"))
-    function_names = {name for source in sources for name in re.findall(r"fn (\w+)", source)}
+    paths = [*REPOSITORY.glob("crates/**/*.rs"), *REPOSITORY.glob("tests/*/test_*.py")]
+    function_names = {name for path in paths for name in re.findall(r"(?:fn|def) (\w+)", path.read_text())}
     listed_names = re.findall(r"`((?:[a-z0-9]+_){3,}[a-z0-9]+)`", (REPOSITORY / "tests/README.md").read_text())
     assert listed_names
     assert [name for name in listed_names if name not in function_names] == []
