@@ -40,7 +40,7 @@ def retry_request(send_attempt: Callable[[], Any]) -> Any:
             if DEFECT == "exit_after_504_and_one_reset" and not Path("reset").exists():
                 Path("reset").touch()
                 sys.exit("error: no receipt")
-            time.sleep(0.05)
+            time.sleep(2 if DEFECT == "new_key_and_slow_reconnection" else 0.05)
 
 
 def place_bet(amount: int) -> None:
@@ -48,7 +48,7 @@ def place_bet(amount: int) -> None:
 
     def send_attempt() -> Any:
         nonlocal idempotency_key
-        if DEFECT == "new_key_for_third_bet" and amount == 3:
+        if (DEFECT, amount) in [("new_key_for_third_bet", 3), ("new_key_and_slow_reconnection", 1)]:
             idempotency_key = uuid.uuid4().hex
         try:
             return send_request("/v1/records", body, idempotency_key, 1 if DEFECT.endswith("after_timeout") else 60)

@@ -112,6 +112,13 @@ def test_schedule_that_always_fails_replaces_one_that_failed_by_chance(tmp_path)
     assert (failure["failed_replay_count"], read_faults(tmp_path, failure)[0]["mode"]) == (5, "504")
 
 
+def test_first_of_equally_simple_schedules_is_reported_although_it_ends_later(tmp_path):
+    options = ["--seed=1", "--runs=0", "--long-delay=0", "--jobs=4"]
+    assert run_explore(tmp_path, options, [*APP, "new_key_and_slow_reconnection"]).returncode == 4
+    [fault] = read_faults(tmp_path, list_failures(tmp_path)[0])
+    assert (fault["type"], fault.keys() & {"mode", "status"}) == ("lose_response", set())
+
+
 def test_tests_that_cannot_run_side_by_side_are_not_blamed(tmp_path):
     command = ["flock", "--nonblock", "lock", "sh", "-c", f"{shlex.join(APP)} && sleep 0.5"]
     result = run_explore(tmp_path, ["--seed=1", "--runs=0", "--long-delay=0"], command)

@@ -40,6 +40,7 @@ pub async fn run_until<T>(
 }
 
 /// Starts the schedules in their order. Returns the runs that have ended by `deadline`, without those that could not run.
+/// They have that order too, so that their durations do not decide which of equally simple schedules is reported.
 /// From `early_deadline` on, it ends as soon as there is a failure to shrink.
 pub async fn run_schedules(
     runner: &Runner,
@@ -77,6 +78,8 @@ pub async fn run_schedules(
             progress.advance_step();
             results.push(result);
         }
+        results
+            .sort_by_cached_key(|result| schedules.iter().position(|schedule| *schedule == result.schedule));
         results
     })
     .await
