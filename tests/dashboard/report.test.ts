@@ -92,6 +92,13 @@ test("a healthy run shows no missing beacon, and counts the records from before 
   );
 });
 
+test("a long figure stays inside its panel", async () => {
+  const { page } = await runScript("", "write 1");
+  // The dashboard has the same panels, and shows this value for a disk that is nearly full.
+  await findFigure(page, "Longest wait").evaluate((figure) => (figure.textContent = "119 minutes"));
+  await assertLayoutFits(page);
+});
+
 test("each turn of a hostile leader is drawn with its behavior", async () => {
   const hostile = "[[faults]]\ntype = 'hostile'\nvalidators = [1]\nbehaviors = ['stall_leader']";
   const { page } = await runScript(`epoch_length = 4\n${hostile}`, "write 120");
