@@ -11,15 +11,24 @@ import pytest
 from harness.conditions import repeat_in_background, require_setup, wait_until
 from harness.copies import assert_launch_is_refused, copy_files, read_logs
 from harness.disks import Ext4Image, mount_fuse
-from harness.log_frames import DATA_KIND, find_end_offset, find_timeout_epoch, list_frame_offsets
+from harness.log_frames import find_end_offset, find_timeout_epoch, list_data_heights
 from harness.processes import BINARY, run_process, run_tool
 
 SECTOR_BYTES = 512
 
 
 def count_data_frames(log_path):
-    content = log_path.read_bytes()
-    return sum(content[offset] == DATA_KIND for offset in list_frame_offsets(content)[:-1])
+    return len(list_data_heights(log_path.read_bytes()))
+
+
+def save_values_on(network, indexes, values):
+    """A receipt needs only a quorum, so this waits until the validators `indexes` have the shards of all records."""
+    network.save_values(values)
+    heights = {record["height"] for record in network.get_json("/v1/records?limit=1000")["records"]}
+    network.wait_for_height(max(heights), "validators", indexes)
+    paths = [network.directory / f"validators/{index}/chain.log" for index in indexes]
+    has_shards = wait_until(lambda: all(heights <= set(list_data_heights(path.read_bytes())) for path in paths), 60)
+    require_setup(has_shards, f"one of validators {indexes} lacks the shard of one of heights {heights}")
 
 
 def copy_under_load(network, copy):
@@ -74,7 +83,7 @@ def test_running_copy_depends_on_last_copied_logs(start_network, create_network,
     network, backup, copy = start_network(validator_count=8), create_network("backup"), create_network("copy")
     network.save_values(range(5))
     copy_files(network, backup)
-    network.save_values(range(5, 25))
+    save_values_on(network, [6, 7], range(5, 25))
     copy_files(network, backup, "validators/[67]/*")
     network.stop_nodes()
     gateway_wipe = 'type = "gateway_crash"\ndisk = "wipe"\nat = "0s"\nduration = "200ms"'
@@ -165,7 +174,7 @@ def copy_logs_between_writes(network, copy):
     network.save_values(range(5))
     copy_files(network, copy)
     for index in range(len(network.descriptor["validators"])):
-        network.save_values(range(10))
+        save_values_on(network, [index], range(10))
         copy_files(network, copy, f"validators/{index}/*")
     network.stop_nodes()
     return copy
@@ -242,7 +251,7 @@ def test_launch_drops_no_confirmed_block(start_network, create_network, stop_met
     network, backup = start_network("data_shards = 3", validator_count=7), create_network("backup")
     network.save_values(range(5))
     copy_files(network, backup)
-    network.save_values(range(5, 20))
+    save_values_on(network, [6], range(5, 20))
     getattr(network, stop_method)()
     for pattern in ("validators/[0-5]/*", "gateways/0/*"):
         copy_files(backup, network, pattern)
@@ -274,7 +283,7 @@ def test_copy_spans_restart(network, create_network, assert_copy_restores):
     copy = create_network("copy")
     network.save_values(range(5))
     copy_files(network, copy)
-    network.save_values(range(5))
+    save_values_on(network, [3], range(5))
     copy_files(network, copy, "validators/3/*")
     network.save_values(range(10))
     network.stop_nodes()
@@ -301,9 +310,9 @@ def test_running_copy_without_shards_of_earlier_records_is_refused(start_network
 def test_successive_losses_during_copy_are_restored(start_network, create_network, assert_copy_restores):
     """Only validator 1 has the last shards, and with the two lost ones it forms a quorum."""
     network, copy = start_network("data_shards = 2"), create_network("copy")
-    network.save_values(range(5))
+    save_values_on(network, [0], range(5))
     copy_files(network, copy)
-    network.save_values(range(20))
+    save_values_on(network, [1], range(20))
     network.stop_nodes()
     copy_files(network, copy, "validators/1/*")
     for index in (2, 3):

@@ -22,6 +22,13 @@ def find_end_offset(content):
     return list_frame_offsets(content)[-1]
 
 
+def list_data_heights(content):
+    """The height in each complete frame of shards or payloads."""
+    frames = itertools.pairwise(list_frame_offsets(content))
+    starts = [start for start, end in frames if content[start] == DATA_KIND and end <= len(content)]
+    return [struct.unpack_from("<Q", content, start + FRAME_HEADER_BYTES)[0] for start in starts]
+
+
 def find_commit_vote_end(content, record_count):
     """The end of the vote that commits `record_count` records, or that of `content` if it has none.
 
