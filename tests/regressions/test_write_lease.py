@@ -114,7 +114,10 @@ def test_replaced_holder_does_not_refuse_the_retry_of_a_saved_draw(start_network
             connection.request("POST", "/v1/records", json.dumps({"records": [record]}), headers)
         response = connection.getresponse()
         assert response.status == 503 or json.load(response) == receipt
-    assert network.save_records([record], "hand") == receipt
+    responses = []
+    # The answer is 503 until gateway 0 has processed the loss of its lease.
+    wait_until(lambda: responses.append(network.write_records([record], "hand")) or responses[-1].status != 503, 30)
+    assert responses[-1] == (200, receipt)
 
 
 def test_receipt_in_a_forwarded_refusal_is_readable(start_network):
