@@ -183,12 +183,8 @@ def test_false_bet_after_draw_behind_held_write(run, is_chunked):
     run.assert_no_finding()
 
 
-@pytest.mark.parametrize("is_late", [False, True])
-@pytest.mark.parametrize("later_bytes", [b"", b"GET /"])
-@pytest.mark.parametrize(
-    ("is_chunked", "padding_bytes"), [(False, 0), (True, 0), (False, 50_000)], ids=["plain", "chunked", "large"]
-)
-def test_pipelined_request_hides_bet_behind_chunked_write(run, is_late, later_bytes, is_chunked, padding_bytes):
+def get_verdicts_behind_chunked_write(run, is_late, later_bytes, is_chunked, padding_bytes, delay_s):
+    """A late bet follows the receipt of its draw by `delay_s`."""
     run.inject_fault("beacon_stall")
     hold_id = run.inject_fault("hold_write", kind="bet", count=1, delay="20s")
     with open_connection(run.get_url()) as connection:
@@ -197,7 +193,7 @@ def test_pipelined_request_hides_bet_behind_chunked_write(run, is_late, later_by
         wait_for_bets(run, 1)
         if is_late:
             run.save_draw("spin")
-            time.sleep(0.1)
+            time.sleep(delay_s)
         connection.send(encode_bet_request(run, is_chunked, padding_bytes=padding_bytes))
         time.sleep(1)
         if not is_late:
@@ -206,9 +202,27 @@ def test_pipelined_request_hides_bet_behind_chunked_write(run, is_late, later_by
         connection.send(later_bytes)
         run.end_fault(hold_id)
         read_receipts(connection, 2)
+    return get_verdicts(run.finish_run())
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize("later_bytes", [b"", b"GET /"])
+@pytest.mark.parametrize(
+    ("is_chunked", "padding_bytes"), [(False, 0), (True, 0), (False, 50_000)], ids=["plain", "chunked", "large"]
+)
+def test_pipelined_request_hides_bet_behind_chunked_write(run, is_late, later_bytes, is_chunked, padding_bytes):
+    verdicts = get_verdicts_behind_chunked_write(run, is_late, later_bytes, is_chunked, padding_bytes, 0.1)
     # The end of a large bet waits in the socket, which has only the time of its last byte.
     timely_verdicts = {"suspected bet_after_draw": 1} if padding_bytes and later_bytes else {}
-    assert get_verdicts(run.finish_run()) == ({"bet_after_draw": 1} if is_late else timely_verdicts)
+    # A large bet may be as old as the gateway's last wait for a core, which may have begun before the draw.
+    late_verdicts = [{"bet_after_draw": 1}] + [{"suspected bet_after_draw": 1}] * bool(padding_bytes)
+    assert verdicts in (late_verdicts if is_late else [timely_verdicts])
+
+
+@pytest.mark.parametrize("later_bytes", [b"", b"GET /"])
+def test_large_bet_behind_chunked_write_is_proven_late_after_any_suspension(run, later_bytes):
+    verdicts = get_verdicts_behind_chunked_write(run, True, later_bytes, False, 50_000, MAX_RECOVERY_S)
+    assert verdicts == {"bet_after_draw": 1}
 
 
 @pytest.mark.parametrize("is_late", [False, True])
