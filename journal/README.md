@@ -144,6 +144,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [sdk-design](sdk-design.md): Bulk writes, 64-bit integers, retries and process lifetime in the SDKs
 - [csharp-sdk](csharp-sdk.md): A C# SDK on the standard library, and one set of conformance cases for all SDKs
 - [build-time](build-time.md): The time of a build from source, and the packages
+- [crate-layout](crate-layout.md): Which crates were split, what each split gains, and the words for a view and a producer
 - [trace-assumptions](trace-assumptions.md): Facts that only the app knows, and why findings are proven without them
 - [trace-cost](trace-cost.md): The trace's cost under game traffic
 - [explore-on-new-apps](explore-on-new-apps.md): `explore` on 27 defects of two apps that it was not built for
