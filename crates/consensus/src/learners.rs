@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::effects::{Effects, Volatile};
 use crate::signed_proposal::SignedProposal;
 use crate::signer_history::SignerHistory;
+use crate::timing::RETRANSMISSION_INTERVAL;
 use crate::view::count_remaining_blocks;
 
 /// A view's first blocks go to all validators, whose votes show which of them answer.
@@ -31,6 +32,9 @@ const MAX_FALLBACK_COUNT: u32 = 8;
 /// Votes are late after this multiple of the median voting time of the view's first blocks. Hostile voters could raise
 /// that of later blocks step by step.
 const FALLBACK_FACTOR: f64 = 1.5;
+/// Nor are they late before this multiple of the time by which half of the voters have answered. On saturated cores that
+/// time grows too, and further voters would only add to the load.
+const FALLBACK_HALF_TIME_FACTOR: f64 = 3.0;
 /// A voter is late after this multiple of the time by which half of the voters have answered. Hostile ones are too few to
 /// raise that time.
 const LATE_VOTE_FACTOR: f64 = 1.75;
@@ -68,8 +72,8 @@ struct Round {
     start_time: Duration,
     /// Until half of the voters have answered.
     awaited_count: usize,
-    /// Set at that time.
-    late_time: Option<Duration>,
+    /// From `start_time` until then.
+    half_time: Option<Duration>,
 }
 
 /// The state of one view.
@@ -99,12 +103,12 @@ impl Learners {
         let Some(follower) = self.followers.get_mut(sender.to_usize()) else { return };
         let is_requested = std::mem::take(&mut follower.missed_count) > 0;
         match self.rounds.iter_mut().find(|round| round.step == step) {
-            Some(round @ Round { late_time: None, .. }) => {
+            Some(round @ Round { half_time: None, .. }) => {
                 round.awaited_count -= usize::from(is_requested);
-                let late_time = round.start_time + (now - round.start_time).mul_f64(LATE_VOTE_FACTOR);
-                round.late_time = (round.awaited_count == 0).then_some(late_time);
+                round.half_time = (round.awaited_count == 0).then_some(now - round.start_time);
             }
-            Some(round) if Some(now) <= round.late_time => {}
+            Some(Round { start_time, half_time: Some(half_time), .. })
+                if now <= *start_time + half_time.mul_f64(LATE_VOTE_FACTOR) => {}
             _ => follower.late_count = follower.late_count.saturating_add(1),
         }
     }
@@ -138,7 +142,7 @@ impl Learners {
         let remaining_count = count_remaining_blocks(context, &block.build_vote_data());
         let voter_count = self.count_voters(context, block, remaining_count as usize);
         let (step, start_time) = (block.rank.step, context.now);
-        self.rounds.push_front(Round { step, start_time, awaited_count: voter_count / 2, late_time: None });
+        self.rounds.push_front(Round { step, start_time, awaited_count: voter_count / 2, half_time: None });
         self.rounds.truncate(TIMED_ROUND_COUNT);
         let is_faulty = |validator: ValidatorIndex| {
             self.followers[validator.to_usize()].missed_count > MAX_MISSED_COUNT
@@ -170,11 +174,17 @@ impl Learners {
         (follower.is_learner, follower.missed_count) = (false, follower.missed_count.saturating_add(1));
     }
 
-    /// When the votes for a proposal of `start_time` are late; `None` if all validators have been asked.
-    pub fn get_fallback_time(&self, context: &Context, start_time: Duration) -> Option<Duration> {
+    /// When the votes for the latest proposal are late; `None` if all validators have been asked. Until half of the voters
+    /// have answered, the result is a lower bound that lies ahead, for at most `RETRANSMISSION_INTERVAL`.
+    pub fn get_fallback_time(&self, context: &Context) -> Option<Duration> {
+        let Round { start_time, half_time, .. } = *self.rounds.front()?;
+        let half_time = half_time.unwrap_or(context.now - start_time);
         let mut times = self.full_voting_times;
         let median = *times.select_nth_unstable(FULL_STEP_COUNT as usize / 2).1;
-        let timeout = median.mul_f64(FALLBACK_FACTOR).max(context.timing.get_min_block_interval() / 2);
+        let timeout = median
+            .mul_f64(FALLBACK_FACTOR)
+            .max(context.timing.get_min_block_interval() / 2)
+            .max(half_time.mul_f64(FALLBACK_HALF_TIME_FACTOR).min(RETRANSMISSION_INTERVAL));
         self.has_learners().then(|| start_time + timeout)
     }
 

@@ -127,6 +127,18 @@ fn voters_that_are_late_without_causing_a_fallback_become_learners() {
 }
 
 #[test]
+fn votes_that_are_all_late_cause_no_fallback() {
+    let (mut cluster, traffic) = start_observed_cluster();
+    wait_for_height(&mut cluster, 8);
+    let (leader, delay) = (list_leaders(&cluster)[0], cluster.get_config().tuning.block_interval * 2 / 3);
+    for follower in (0..VALIDATOR_COUNT).filter(|&index| index != leader.to_usize()) {
+        cluster.set_send_delay(follower, delay);
+    }
+    wait_for_height(&mut cluster, 20);
+    assert!(traffic.borrow().voters.values().skip(3).all(|voters| voters.len() <= 71));
+}
+
+#[test]
 fn learners_complete_the_quorum_after_a_crash_of_the_leader_and_32_voters() {
     let (mut cluster, traffic) = start_observed_cluster();
     wait_for_height(&mut cluster, 30);
