@@ -19,7 +19,7 @@ const CHECK_WINDOW_PER_VALIDATOR: Duration = Duration::from_millis(10);
 const MAX_CHECK_WINDOW: Duration = Duration::from_secs(1);
 /// One pairing check covers a list of entries, so this many further ones extend the window as much as the first.
 const FURTHER_ENTRIES_PER_WINDOW: u32 = 6;
-/// In windows: the last validator starts its check on idle CPU time at this time.
+/// In timeouts of a preview: the longest spread of its checks on idle CPU time.
 pub const CHECK_SPREAD_FRACTION: f64 = 0.55;
 /// The time after the check window in which a leader can commit a round.
 const PROPOSAL_TIME_MS: u64 = 200;

@@ -1,8 +1,9 @@
 //! Verifies beacon entries before a block carries them, at a different time on each validator.
 //!
 //! If all voters verified an entry when its block arrived, that block would take several times as long as others.
-//! So a new round under load, and each preview of a producer, opens a window. Each validator starts its check on idle CPU
-//! time early in that window. Without a result, it checks at its own later time, and the block follows the window.
+//! So a new round under load, and each preview of a producer, opens a window, and the block follows the window.
+//! Checks on idle CPU time start in ascending order of the validators. The *fallbacks*, on the voting threads, descend
+//! at a low and even rate over the whole window. So few checks run twice, and idle time ends the work early.
 //! A preview's producer gets a reply after each check, so it can end the window early.
 //! This changes no vote: a voter verifies whatever it has not.
 //!
@@ -11,17 +12,22 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use wildgate_beacon::{
-    AttestationPool, BeaconLedger, CHECK_SPREAD_FRACTION, RoundPolicy, compute_check_offset,
+use wildgate_beacon::{AttestationPool, BeaconLedger, RoundPolicy, compute_check_offset};
+use wildgate_types::{
+    BeaconEntry, Block, Committee, Epoch, Message, Peer, ProducerId, Round, ValidatorIndex,
 };
-use wildgate_types::{BeaconEntry, Block, Epoch, Message, Peer, ProducerId, Round};
 
 use crate::chain::ChainState;
 use crate::context::Context;
 use crate::effects::Effects;
 use crate::timers::Timer;
 
-/// In windows: the least time that a validator waits for the result of a check on idle CPU time.
+/// In windows: the times between which the validators' fallbacks are spread, from the highest index to the lowest.
+const FIRST_FALLBACK_FRACTION: f64 = 0.05;
+const LAST_FALLBACK_FRACTION: f64 = 0.95;
+/// In windows: the spread of a new round's checks on idle CPU time. They meet the fallbacks after 0.6 windows.
+const ROUND_SPREAD_FACTOR: f64 = 1.4;
+/// In windows: the time by which a new epoch postpones the remaining fallbacks.
 const IDLE_WAIT_FRACTION: f64 = 0.4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,13 +44,23 @@ struct CheckTimes {
 
 impl CheckTimes {
     fn new(context: &Context, spread: Duration, window: Duration) -> Self {
-        let compute_time =
-            |spread| context.now + compute_check_offset(&context.committee, context.index, spread);
+        Self::compute_times(&context.committee, context.index, context.now, spread, window)
+    }
+
+    fn compute_times(
+        committee: &Committee,
+        index: ValidatorIndex,
+        now: Duration,
+        spread: Duration,
+        window: Duration,
+    ) -> Self {
+        let compute_offset = |spread| compute_check_offset(committee, index, spread);
+        let start_time = now + compute_offset(spread);
+        let fallback_time = now + window.mul_f64(LAST_FALLBACK_FRACTION)
+            - compute_offset(window.mul_f64(LAST_FALLBACK_FRACTION - FIRST_FALLBACK_FRACTION));
         Self {
-            start_time: Some(compute_time(spread)),
-            fallback_time: Some(
-                compute_time(window.mul_f64(CHECK_SPREAD_FRACTION)) + window.mul_f64(IDLE_WAIT_FRACTION),
-            ),
+            start_time: (start_time < fallback_time).then_some(start_time),
+            fallback_time: Some(fallback_time),
         }
     }
 
@@ -154,7 +170,7 @@ impl RoundChecks {
         {
             let duration = get_window_duration(context);
             let end_time = context.now + duration;
-            let times = CheckTimes::new(context, duration.mul_f64(CHECK_SPREAD_FRACTION), duration);
+            let times = CheckTimes::new(context, duration.mul_f64(ROUND_SPREAD_FACTOR), duration);
             self.window = Some(Window { round, times, end_time, start_epoch: Some(context.view.epoch) });
         }
         let get_window_time =
@@ -216,7 +232,23 @@ impl RoundChecks {
 
 #[cfg(test)]
 mod tests {
+    use wildgate_types::{Digest, Parameters, generate_genesis};
+
     use super::*;
+
+    #[test]
+    fn fallbacks_fill_the_window_evenly_and_begin_with_validators_that_start_no_idle_check() {
+        let genesis = generate_genesis(1, Digest::default(), Parameters::new(100, 0), 100, 1);
+        let (committee, window) = (Committee::new(genesis).unwrap(), Duration::from_secs(1));
+        let mut counts_per_tenth = [0; 10];
+        for index in committee.list_validators() {
+            let times = CheckTimes::compute_times(&committee, index, Duration::ZERO, window / 2, window);
+            let fallback_time = times.fallback_time.unwrap();
+            counts_per_tenth[fallback_time.as_millis() as usize / 100] += 1;
+            assert!(times.start_time.is_none() || fallback_time > window / 3, "validator {index}");
+        }
+        assert!(counts_per_tenth.iter().all(|&count| count <= 12), "{counts_per_tenth:?}");
+    }
 
     #[test]
     fn only_the_first_new_epoch_extends_a_window() {

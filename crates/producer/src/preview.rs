@@ -14,8 +14,8 @@ use wildgate_types::{BeaconEntry, Committee, Message, Round, TokenBucket, Valida
 /// In check windows. Without idle CPU time the checks run on the voting threads, and this bounds their share there.
 const TIMEOUT_FACTOR: u32 = 8;
 /// In check windows: the timeout of a preview that ends its backlog. The draws of a 30 s outage then resolve in about
-/// 5 s even without idle CPU time.
-const SHORT_TIMEOUT_FACTOR: f64 = 1.4;
+/// 7 s even without idle CPU time.
+const SHORT_TIMEOUT_FACTOR: f64 = 2.5;
 /// The windows of such previews take at most 1 / `TIMEOUT_FACTOR` of the time, and run ahead of that by this many
 /// windows of one entry.
 const SHORT_BURST_WINDOW_COUNT: u32 = 2;
@@ -246,7 +246,7 @@ mod tests {
         };
         let timeouts = [(0, 16), (0, 7), (3, 13), (7, 1), (23, 1), (24, 1)]
             .map(|(time_s, count)| measure_timeout_ms(time_s, count));
-        assert_eq!(timeouts, [28_000, 2_800, 4_200, 8_000, 8_000, 1_400]);
+        assert_eq!(timeouts, [28_000, 5_000, 7_500, 8_000, 8_000, 2_500]);
     }
 
     #[test]
@@ -256,6 +256,6 @@ mod tests {
         record_replies(&mut pacer, [MILLISECOND; 66]);
         pacer.record_reply(MILLISECOND, ValidatorIndex(0), Round(1));
         pacer.record_reply(MILLISECOND, ValidatorIndex(99), Round(2));
-        assert_eq!([1_399, 1_400].map(|time_ms| pacer.end_preview(time_ms * MILLISECOND)), [false, true]);
+        assert_eq!([2_499, 2_500].map(|time_ms| pacer.end_preview(time_ms * MILLISECOND)), [false, true]);
     }
 }
