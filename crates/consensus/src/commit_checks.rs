@@ -77,8 +77,8 @@ impl CommitChecks {
 
     fn get_check_time(&self, context: &Context) -> Duration {
         let factor = 1.0 - TIMEOUT_SPREAD_FRACTION * (1.0 - get_spread_fraction(context));
-        let periodic_time =
-            self.last_check_time + context.timing.compute_no_commit_timeout(0).mul_f64(factor);
+        // A probe that lowers the present timeout would make all checks within the difference due at once.
+        let periodic_time = self.last_check_time + context.timing.get_min_no_commit_timeout().mul_f64(factor);
         self.due_time.map_or(periodic_time, |time| time.min(periodic_time))
     }
 }

@@ -170,7 +170,7 @@ impl Proposer {
     ) -> bool {
         self.open.take_if(|open| open.poll_replacement(context, &certificates.get_highest().vote, effects));
         let Some(open) = &mut self.open else { return false };
-        if let Some(time) = self.learners.get_fallback_time(context, open.get_start_time())
+        if let Some(time) = self.learners.get_fallback_time(context)
             && effects.timers.poll_timer(Timer::VoteFallback, time)
         {
             for voter in self.learners.promote_learners(context, effects) {
@@ -316,7 +316,7 @@ impl Proposer {
         self.last_proposal_time = Some(context.now);
         let timeout_certificate = certificates.get_timeout_certificate(context.view).cloned();
         self.learners.select_voters(context, &block, signer_history, &self.invalid_signers, effects);
-        if let Some(time) = self.learners.get_fallback_time(context, context.now) {
+        if let Some(time) = self.learners.get_fallback_time(context) {
             effects.timers.set_timer(Timer::VoteFallback, time);
         }
         let proposal =

@@ -132,6 +132,11 @@ impl Timing {
         self.get_base_timeout().mul_f64(GRACE_FACTOR)
     }
 
+    /// A lower bound of the no-commit timeout that no probe changes.
+    pub fn get_min_no_commit_timeout(&self) -> Duration {
+        MIN_NO_COMMIT_TIMEOUT + self.min_block_interval * NO_COMMIT_FACTOR
+    }
+
     /// Each view of the epoch in which this timeout expired adds a second, without a bound. It must outlast every
     /// producer's deadline, so the longest recent report counts: a process that has just started has measured nothing.
     pub fn compute_no_commit_timeout(&self, expired_view_count: u32) -> Duration {

@@ -188,7 +188,10 @@ impl Replica {
         }
         let incoming_leader = self.view.load_incoming_leader(context, &self.certificates);
         let is_leader = |index| context.is_current_or_next_leader(index) || incoming_leader == Some(index);
-        !is_leader(sender) && !is_leader(context.index)
+        // Each probe would otherwise let the next leader repeat its forgery.
+        let is_urgent = is_leader(sender)
+            && (sender == context.leader || self.budgets.allows_checks(context.now, sender.into()));
+        !is_urgent && !is_leader(context.index)
     }
 
     /// Returns whether a quorum of votes has arrived.

@@ -39,6 +39,8 @@ fn sender_of_an_invalid_certificate_causes_no_further_check_unless_it_leads_next
         fixture.deliver_timeout_certificate(sender, false);
         fixture.run_for(2 * SECOND);
         fixture.deliver_timeout_certificate(sender, true);
+        assert_eq!(fixture.replica.get_view().attempt, 0, "the check for sender {sender} is not postponed");
+        fixture.run_for(MAX_POSTPONEMENT);
         assert_eq!(fixture.replica.get_view().attempt, expected_attempt);
     }
 }
@@ -88,6 +90,17 @@ fn certificate_is_checked_at_once_without_a_recent_forgery_or_from_the_next_lead
         fixture.deliver_timeout_certificate(sender, true);
         assert_eq!(fixture.replica.get_view().attempt, expected_attempt, "sender {sender} after {pause_s} s");
     }
+}
+
+#[test]
+fn probe_that_lowers_the_base_timeout_makes_no_commit_check_due() {
+    let mut fixture = start_voter();
+    (0..3).for_each(|_| fixture.propose_block(false));
+    fixture.deliver_probe(0, SECOND, None);
+    fixture.run_for(3 * SECOND + 8 * INTERVAL);
+    let height = fixture.replica.get_chain().get_height();
+    fixture.deliver_probe(0, INTERVAL, None);
+    assert_eq!([height, fixture.replica.get_chain().get_height()], [Height(2); 2]);
 }
 
 #[test]
