@@ -25,6 +25,9 @@ use crate::transfer::{TransferTimer, UPLOAD_IDLE_TIMEOUT};
 
 /// In round timeouts before the deadline: the latest time for a probe.
 const PROBE_LEAD_FACTOR: f64 = 0.4;
+/// From this many validators on, the least base timeout does not count for that lead. Their replies take as much CPU time as
+/// a round of votes, and would delay one that is on time.
+const COSTLY_PROBE_VALIDATOR_COUNT: usize = 100;
 /// The least time until a slow probe is repeated. Sooner, the probes of several producers would slow each other.
 const MIN_REMEASURE_INTERVAL: Duration = Duration::from_millis(250);
 /// A commit that would be on time with this share of the base timeout lowers the backoff,
@@ -57,6 +60,10 @@ struct ViewState {
     timeouts: ShareCollector,
     /// The validators that have timed out by themselves.
     timed_out: BTreeSet<ValidatorIndex>,
+    /// When those came to include an honest one.
+    honest_timeout_time: Option<Duration>,
+    /// Since the view's start or its last commit.
+    has_probe: bool,
     reports: ProposalReports,
     min_probe_duration: Duration,
     /// When more than `f` validators first reported an arriving message of the leader, since the view's latest commit.
@@ -209,6 +216,11 @@ impl LeaderMonitor {
         })
     }
 
+    /// Whether an honest validator has timed out, or a probe has left since the view's start or its last commit.
+    pub fn is_view_ending(&self) -> bool {
+        self.view_state.as_ref().is_some_and(|state| state.has_probe || state.honest_timeout_time.is_some())
+    }
+
     pub fn is_probe_open(&self, probe_id: u64) -> bool {
         self.prober.is_open(Duration::from_nanos(probe_id))
     }
@@ -284,6 +296,8 @@ impl LeaderMonitor {
             congestion_margin,
             timeouts,
             timed_out: BTreeSet::new(),
+            honest_timeout_time: None,
+            has_probe: false,
             reports: ProposalReports::default(),
             min_probe_duration: Duration::MAX,
             reception_start_time: None,
@@ -307,10 +321,11 @@ impl LeaderMonitor {
         self.foreign_backlog_bytes = 0;
         self.max_reception_time = Duration::ZERO;
         self.reach_history = ReachHistory::default();
-        let Some(ViewState { view, deadline, reception_start_time, .. }) = &mut self.view_state else {
+        let Some(ViewState { view, deadline, reception_start_time, has_probe, .. }) = &mut self.view_state
+        else {
             return;
         };
-        *reception_start_time = None;
+        (*reception_start_time, *has_probe) = (None, false);
         let early_time = deadline.compute_due_time(oldest, base_timeout.mul_f64(EARLY_COMMIT_FACTOR));
         if proof_view < *view {
             deadline.record_predecessor_commit(now);
@@ -447,6 +462,9 @@ impl LeaderMonitor {
     pub fn record_timeout(&mut self, now: Duration, sender: ValidatorIndex, view: View) {
         if let Some(view_state) = self.view_state.as_mut().filter(|view_state| view_state.view == view) {
             view_state.timed_out.insert(sender);
+            if view_state.timed_out.len() > self.committee.get_fault_limit() {
+                view_state.honest_timeout_time.get_or_insert(now);
+            }
             if view.attempt == 0 && self.is_view_timed_out() {
                 self.depose_leader(now);
             }
@@ -497,6 +515,7 @@ impl LeaderMonitor {
         }
         let is_probe_due = self.compute_probe_time(oldest).is_some_and(|time| time <= now);
         let probe = is_probe_due.then(|| self.build_probe(now, light_client));
+        self.view_state.as_mut()?.has_probe |= is_probe_due;
         let reserve_time = self.view_state.as_ref()?.timeouts.get_reserve_time().filter(|&time| time > now);
         let times = [self.compute_failure_time(oldest), self.compute_probe_time(oldest), reserve_time];
         self.next_deadline = times.into_iter().flatten().min();
@@ -575,7 +594,14 @@ impl LeaderMonitor {
         (send_time + self.get_base_timeout() >= deadline).then(|| deadline.max(vote_time))
     }
 
-    /// A probe leaves shortly before the deadline, and then twice per base timeout until the view has ended. One also
+    fn compute_probe_lead(&self, round_timeout: Duration) -> Duration {
+        let cost_share = self.committee.get_validator_count() as f64 / COSTLY_PROBE_VALIDATOR_COUNT as f64;
+        round_timeout
+            .saturating_sub(self.base_timeout.get_minimum().mul_f64(cost_share.min(1.0)))
+            .mul_f64(PROBE_LEAD_FACTOR)
+    }
+
+    /// A probe leaves at the deadline or shortly before, and then twice per base timeout until the view has ended. One also
     /// leaves each second while `oldest` would be late on a quiet machine, so that the base timeout follows the load.
     /// A slow result is measured again at that higher rate, or a leader that has stopped would keep the late deadline.
     fn compute_probe_time(&self, oldest: Option<PendingBatch>) -> Option<Duration> {
@@ -584,7 +610,7 @@ impl LeaderMonitor {
         if self.compute_failure_time(oldest).is_some() {
             return Some(self.prober.get_send_time()? + self.compute_probe_interval());
         }
-        let (ViewState { deadline, failure_time, .. }, base_timeout) =
+        let (ViewState { deadline, failure_time, honest_timeout_time, .. }, base_timeout) =
             (self.view_state.as_ref()?, self.get_base_timeout());
         let (late_time, final_time) = match *failure_time {
             Some(time) => (time, time),
@@ -594,9 +620,13 @@ impl LeaderMonitor {
                     .compute_late_time(oldest?, self.base_timeout.get_minimum())
                     .saturating_sub(self.transfer.get_timeout()),
                 deadline.compute_deadline(oldest?, base_timeout)
-                    - deadline.compute_round_timeout(base_timeout).mul_f64(PROBE_LEAD_FACTOR),
+                    - self.compute_probe_lead(deadline.compute_round_timeout(base_timeout)),
             ),
         };
+        // The other validators' timeouts are most likely on their way. A probe would delay them, and then the successor.
+        let min_time =
+            honest_timeout_time.map_or(Duration::ZERO, |time| time + self.base_timeout.get_minimum() / 2);
+        let (late_time, final_time) = (late_time.max(min_time), final_time.max(min_time));
         let Some(send_time) = self.prober.get_send_time() else { return Some(late_time.min(final_time)) };
         let periodic_time = late_time.min(final_time).max(send_time + self.compute_probe_interval());
         // An announced transfer explains a slow probe, and further ones would take its bandwidth.

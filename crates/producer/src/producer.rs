@@ -485,8 +485,10 @@ impl<Reply> Producer<Reply> {
             let message =
                 self.monitor.advance_view(now.elapsed, self.stream.get_oldest(), &mut self.light_client);
             self.follow_leader(now);
-            if let Some(message) = message {
-                self.broadcast_message(message);
+            match message {
+                Some(message @ Message::SyncInfo(_)) => self.broadcast_timeout_certificate(message),
+                Some(probe) => self.broadcast_message(probe),
+                None => {}
             }
             if self.monitor.get_view_and_leader() == Some(view_and_leader) {
                 return;

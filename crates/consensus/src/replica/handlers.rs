@@ -135,8 +135,10 @@ impl Replica {
         match message {
             Message::Batch(batch) if batch.signed_header.header.producer == producer => {
                 self.pools.batches.insert_batch(chain, batch)?;
-                if let Some(proposer) = &mut self.proposer {
-                    proposer.record_batch(producer, now);
+                match &mut self.proposer {
+                    Some(proposer) => proposer.record_batch(producer, now),
+                    // This validator is the standby, and a leader must verify these before it proposes.
+                    None => self.certificates.verify_deferred(&mut self.effects),
                 }
             }
             Message::EntryPreview { entries, spread_ms, timeout_ms } => {

@@ -26,6 +26,17 @@ impl<Reply> Producer<Reply> {
         self.monitor.transfer.record_unsent_bytes(now.elapsed, oldest_bytes);
     }
 
+    /// Sends in the order of the new leader's first proposal, and so stays ahead of it. A follower that saw the certificate
+    /// in that proposal first would have to verify it.
+    pub(super) fn broadcast_timeout_certificate(&mut self, message: Message) {
+        let view = self.light_client.get_view();
+        let Some(schedule) = self.light_client.get_chain().compute_schedule(view.epoch) else {
+            return self.broadcast_message(message);
+        };
+        let recipients = schedule.list_successors(view.attempt).into_iter().map(Peer::Validator).collect();
+        self.output.messages.push(Envelope { recipients, message });
+    }
+
     /// Selects the batches for the first block of `view`. With `has_batches`, its leader has been the standby.
     pub(super) fn start_delivery(&mut self, view: View, has_batches: bool) {
         if view.attempt > 0 {
@@ -73,14 +84,23 @@ impl<Reply> Producer<Reply> {
         }
     }
 
-    /// On a slow network, the leader's successor gets the batches too while the view is likely to end. Its connection is
-    /// then past slow start, and the handover has no backlog. A link on which uploads take long has no room for that copy.
+    /// The leader's successor gets the batches too while the view is likely to end, so that it can propose at once. On a slow
+    /// network that starts early, to take its connection past slow start. A link on which uploads take long has no room
+    /// for that copy, and neither has a machine with a backlog.
+    fn is_standby_needed(&self, now: Now) -> bool {
+        let Some(oldest) = self.stream.get_oldest() else { return false };
+        let is_view_ending = if self.monitor.is_network_slow() {
+            self.light_client.is_handover_near() || self.monitor.is_view_at_risk(now.elapsed, oldest)
+        } else {
+            self.monitor.is_view_ending()
+                && (self.delivery.standby.is_some() || !self.delivery.has_unsent_bytes())
+                && self.stream.sum_in_flight_bytes() <= FIRST_BLOCK_BYTES
+        };
+        is_view_ending && self.monitor.transfer.get_timeout() < UPLOAD_IDLE_TIMEOUT
+    }
+
     pub(super) fn update_standby(&mut self, now: Now) {
-        let is_needed = self.monitor.is_network_slow()
-            && self.monitor.transfer.get_timeout() < UPLOAD_IDLE_TIMEOUT
-            && self.stream.get_oldest().is_some_and(|oldest| {
-                self.light_client.is_handover_near() || self.monitor.is_view_at_risk(now.elapsed, oldest)
-            });
+        let is_needed = self.is_standby_needed(now);
         let successor =
             is_needed.then(|| self.light_client.compute_successor()).flatten().filter(|&successor| {
                 Some(successor) != self.light_client.get_leader() && !self.poller.is_disconnected(successor)

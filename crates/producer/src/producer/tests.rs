@@ -122,6 +122,13 @@ impl Fixture {
         self.poll_output()
     }
 
+    /// Sends one batch without records, whose header states `byte_count`.
+    fn send_payload(&mut self, byte_count: usize) {
+        let sealed = seal_batch(&self.committee, &[]).unwrap();
+        let sealed = SealedPayload { payload: vec![0; byte_count].into(), ..sealed };
+        self.producer.send_batch(self.now, self.now.elapsed, sealed, Vec::new(), BatchDraws::default());
+    }
+
     /// Sends one batch of requests with `record_counts`, and returns its header.
     fn send_requests(&mut self, record_counts: &[u32]) -> SignedBatchHeader {
         let record = Record::parse_json(br#"{"kind":"bet","data":1}"#).unwrap();
@@ -229,9 +236,10 @@ fn repeats_what_a_reconnected_leader_or_a_lossy_link_missed() {
     assert_eq!(list_message_kinds(&fixture.poll_output()), ["batch", "sync_info"]);
     fixture.now.elapsed += Duration::from_millis(1_500);
     fixture.producer.handle_timer(fixture.now);
+    // The last batch is the standby's.
     assert_eq!(
         list_message_kinds(&fixture.poll_output()),
-        ["progress_request", "batch", "sync_info", "probe"]
+        ["progress_request", "batch", "sync_info", "probe", "batch"]
     );
 }
 

@@ -43,6 +43,16 @@ impl Fixture {
         self.poll_output().messages.into_iter().find_map(get_probe).unwrap()
     }
 
+    /// Returns the time until the next probe.
+    fn wait_for_probe(&mut self) -> Duration {
+        let start_time = self.now.elapsed;
+        while !list_message_kinds(&self.poll_output()).contains(&"probe") {
+            self.now.elapsed = self.producer.get_next_deadline();
+            self.producer.handle_timer(self.now);
+        }
+        self.now.elapsed - start_time
+    }
+
     fn deliver_probe_reply(&mut self, sender: u16, view: View, probe_id: u64) {
         self.deliver_probe_status(sender, view, probe_id, ProbeStatus::default());
     }
@@ -403,9 +413,7 @@ fn minute_of_failed_turns_raises_the_deadline_to_many_seconds_if_a_quorum_is_rep
 #[test]
 fn backlog_extends_the_deadline_by_a_round_timeout_per_mebibyte() {
     let mut fixture = Fixture::start_active();
-    let sealed = seal_batch(&fixture.committee, &[]).unwrap();
-    let sealed = SealedPayload { payload: vec![0; (4 << 20) + (256 << 10)].into(), ..sealed };
-    fixture.producer.send_batch(fixture.now, fixture.now.elapsed, sealed, Vec::new(), BatchDraws::default());
+    fixture.send_payload((4 << 20) + (256 << 10));
     assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), COMMIT_DEADLINE + 4 * ROUND_TIMEOUT);
 }
 
@@ -482,15 +490,18 @@ fn reply_to_a_probe_that_was_never_sent_earns_the_leader_no_slack() {
 }
 
 #[test]
-fn successor_gets_the_batches_of_a_late_view_once_and_only_on_a_slow_network() {
-    for (round_trip, is_standby_expected) in [(PROMPT_REPLY, false), (INTERVAL, true)] {
+fn successor_gets_the_batches_of_a_late_view_once_and_a_backlog_only_on_a_slow_network() {
+    for (round_trip, payload_bytes, is_standby_expected) in
+        [(PROMPT_REPLY, 1 << 10, true), (PROMPT_REPLY, 600 << 10, false), (INTERVAL, 600 << 10, true)]
+    {
         let mut fixture = Fixture::start_active();
         fixture.producer.set_round_trip(round_trip);
         let successor = Peer::Validator(fixture.producer.light_client.compute_successor().unwrap());
-        let header = fixture.send_requests(&[1]);
+        fixture.send_payload(payload_bytes);
+        let [(_, header)] = list_sent_batches(fixture.poll_output()).try_into().unwrap();
         let copies = vec![(vec![successor], header)];
 
-        fixture.now.elapsed += 3 * INTERVAL;
+        fixture.now.elapsed += INTERVAL * 34 / 10;
         let early_batches = list_sent_batches(fixture.poll_output());
         (0..3).for_each(|sender| fixture.deliver_timeout(sender));
         let handover_batches = list_sent_batches(fixture.poll_output());
@@ -500,8 +511,48 @@ fn successor_gets_the_batches_of_a_late_view_once_and_only_on_a_slow_network() {
         assert_eq!(fixture.get_attempt(), 1);
         let expected = if is_standby_expected { (copies, Vec::new()) } else { (Vec::new(), copies) };
         assert_eq!((early_batches, handover_copies), expected);
-        assert_eq!(next_standby_copies.len(), usize::from(is_standby_expected));
+        assert_eq!(next_standby_copies.len(), usize::from(round_trip == INTERVAL));
     }
+}
+
+#[test]
+fn timeout_certificate_goes_to_the_followers_in_the_order_of_the_schedule() {
+    let mut fixture = Fixture::start_active();
+    (0..3).for_each(|sender| fixture.deliver_timeout(sender));
+    let recipients: Vec<_> =
+        fixture.poll_output().messages.into_iter().flat_map(|envelope| envelope.recipients).collect();
+    let chain = fixture.producer.light_client.get_chain();
+    let expected = [1, 2, 3, 4].map(|attempt| chain.compute_leader(View::new(Epoch(0), attempt)).unwrap());
+    assert_eq!(recipients[..4], expected.map(Peer::Validator));
+}
+
+#[test]
+fn probe_precedes_the_deadline_only_in_a_network_in_which_it_costs_little() {
+    let probe_times_ms = [4, 50, 100, 130].map(|validator_count| {
+        let parameters = Parameters::new(validator_count.into(), BEACON_GENESIS_TIME_S);
+        let genesis = generate_genesis(SEED, Digest::default(), parameters, validator_count, 1);
+        let (committee, now) = (Arc::new(Committee::new(genesis).unwrap()), Duration::ZERO);
+        let mut monitor = LeaderMonitor::new(committee.clone(), crate::MIN_BASE_TIMEOUT, Duration::ZERO);
+        monitor.start_view(now, View::default(), ValidatorIndex(0), now);
+        let batch = crate::PendingBatch { start_time: now, backlog_bytes: 0 };
+        monitor.advance_view(now, Some(batch), &mut LightClient::new(committee));
+        monitor.get_next_deadline().unwrap().as_millis()
+    });
+    assert_eq!(probe_times_ms, [32, 36, 40, 40]);
+}
+
+#[test]
+fn probe_waits_half_an_interval_for_the_rest_of_the_timeouts_once_more_than_f_have_arrived() {
+    let delays = [1, 2].map(|timeout_count| {
+        let mut fixture = Fixture::start_active();
+        fixture.measure_deadline(PROMPT_REPLY);
+        fixture.now.elapsed += FIRST_DEADLINE;
+        let leader = fixture.producer.get_status().leader.unwrap();
+        let followers = (0..4).filter(|&sender| sender != leader.0);
+        followers.take(timeout_count).for_each(|sender| fixture.deliver_timeout(sender));
+        fixture.wait_for_probe()
+    });
+    assert_eq!(delays, [Duration::ZERO, INTERVAL / 2]);
 }
 
 #[test]

@@ -16,17 +16,7 @@ fn list_handover(output: ProducerOutput<()>) -> Vec<Option<u64>> {
 
 /// Returns the headers of 12 uncommitted batches, and what the successor of a deposed leader receives.
 fn fail_view_with_backlog(fixture: &mut Fixture) -> (Vec<SignedBatchHeader>, Vec<Option<u64>>) {
-    for _ in 0..12 {
-        let sealed = seal_batch(&fixture.committee, &[]).unwrap();
-        let sealed = SealedPayload { payload: vec![0; BATCH_BYTES].into(), ..sealed };
-        fixture.producer.send_batch(
-            fixture.now,
-            fixture.now.elapsed,
-            sealed,
-            Vec::new(),
-            BatchDraws::default(),
-        );
-    }
+    (0..12).for_each(|_| fixture.send_payload(BATCH_BYTES));
     let headers = list_sent_batches(fixture.poll_output()).into_iter().map(|(_, header)| header).collect();
     let (mut progress, view) = (fixture.build_progress(1), View::default());
     let aggregate = fixture.sign_with_quorum(&TimeoutCertificate::hash_message(&fixture.committee, view));
