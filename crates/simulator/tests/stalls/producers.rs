@@ -8,7 +8,7 @@ use wildgate_types::*;
 
 use crate::coalition::*;
 use crate::load::*;
-use crate::measurement::{check_seeds, count_actions, search_failing_seed};
+use crate::measurement::{check_seeds, count_actions};
 use crate::support::*;
 
 const DURATION: Duration = Duration::from_secs(20);
@@ -60,9 +60,8 @@ fn five_producers_keep_the_p99_bound_against_raise_deadlines() {
 }
 
 #[test]
-#[should_panic(expected = "an honest leader was deposed")]
 fn five_producers_depose_no_honest_leader_after_withheld_certificates() {
-    search_failing_seed(|seed| {
+    check_seeds(2, |seed| {
         let mut coalition = start_coalition(seed, 5, Behavior::WithholdCertificate);
         coalition.cluster.run_for(DURATION);
         coalition.assert_no_honest_leader_is_deposed();
