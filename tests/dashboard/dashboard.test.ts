@@ -142,7 +142,12 @@ test("a validator that cannot recover its voting state is not shown as ready", a
 test("a double click injects one fault and heals one fault", async () => {
   for (const delay of ["11ms", "12ms"]) {
     await fillForm("beacon_delay", { delay });
-    await page.getByRole("button", { name: "Inject fault" }).dblclick({ delay: 50 });
+    // A pointer would miss the button if a refresh of the panels above moved it between the press and the release.
+    await page.getByRole("button", { name: "Inject fault" }).evaluate(async (button: HTMLElement) => {
+      button.click();
+      await new Promise((resolve) => setTimeout(resolve, 100));
+      button.click();
+    });
   }
   await waitUntilIdle();
   const rows = faultRows.filter({ hasText: "beacon_delay" });
