@@ -102,3 +102,48 @@ validators lost bytes, and the first receipt came at most 2.4 s after `up` retur
 **One miss, in a finding.** The roulette example's `tight_loop` got no `retry_storm` in 1 of 20 seeds, and in 4 of 6 runs at once on 16 shared cores. Its 24 tests
 share one Node.js process, which needed 0.2 to 0.5 s for the 8 repeats of a key in the other 19 seeds, of the 0.9 s that the refusal lasts. The likely cause is that a starved process repeats
 less often than a doubling backoff may. The attempts were not counted, and the threshold is unchanged.
+
+## Release 0.5.0: snapshots, failover, retention, the controller and relays
+
+The check was extended by someone who wrote none of the product's code. These promises had no check in a recorded history:
+
+| Promise | Before | Now | Shown to fail by |
+|---|---|---|---|
+| `saved`, `agreement`, `integrity`, `refusals`, `proofs`, `leaders`, `draws`, `live`, `audit` | Checked | Also under overlapping faults | The earlier doctored histories and exports |
+| `durable` | SIGKILL, which keeps unsynced writes | Also a shutdown of ext4 without its journal, on one machine and on each of several | `lost_write` |
+| `idempotency` | Retries after a crash. Most large requests stayed at one gateway, and no client timed out. | Paused gateways, faults as short as a takeover, up to four gateways, timeouts from 16 ms | A request that is saved twice |
+| `reads` | No filter, and each gateway's stream stayed there | Filtered pages in both orders, single draws, and a filtered stream that changes its node | A gap in each order, altered digests |
+| `freshness` | Only a gateway's own receipts, so never a validator | Each restarted node's first answer must cover all gateways' earlier receipts | `stale_status_after_restart` |
+| `beacon`: the `late` flag | Recomputed from the log, but never compared with what was public | A draw that was first sent after an operator had served its value must be `late` | `timely_draw_on_public_round` |
+| `retention` | The age of each 410 | Also the directory's size, and 410s of descending pages | Doctored ages and sizes |
+| `snapshot` | None | The record count of each, and a whole history on restored ones | A lost receipt, a changed flag |
+| `controller` | A regression test without load | Changes of faults through every machine under load, and their effect on each gateway | A table of responses and states |
+
+**A copy's history starts with the original's.** Attempts that ended before the snapshot keep their responses, those that overlap it become unknown, and later ones
+are dropped. The unchanged checker then requires each earlier receipt, and each key once. The alternative, a comparison of two exports, would have needed its own rule for every
+kind of retry. With `retain`, the retries' ages leave out the time between the snapshot and the restore. Before that, 420 of them got `retry_window_expired` and tested nothing.
+
+**One wrong answer.** A descending page got 410 although two retained records matched its filter. Its scan had bounded a window by the start of the log, and a removal then cut that window.
+A client that asks for a key's newest record would have concluded that none is left. It showed in one of the first five runs with `retain`. The scan now repeats such a step, and
+`removal_during_the_scan_keeps_the_remaining_matches` failed before that. Neither feature had been released.
+
+**Two mistakes of the checker.** It first required `from` to be removed for each 410, which is wrong for a descending page without any retained match. And it sent a `request_id` above the API's range.
+
+**Directories of earlier releases.** The fixtures have a killed network only for 0.4.0. So 0.1.0 to 0.4.0 were each built from their commits, and ran 13 validators, two of them hostile, at 2,000 records/s
+until a power loss. The current build resumed each directory, answered the retries, and lost power again. All four histories passed, with about 21,000 records each. For 0.1.0, the fields `forced` and
+`late_unproven` were checked separately, since the checker has no model of that version's HTTP responses.
+
+**Known issues.** Each regression test with `open_bug` still fails as expected, except the intermittent `test_emptied_gateway_with_full_disk_leaves_draw_pending`, which passed 5 times. Another test still shows its issue.
+
+| Statement | Result |
+|---|---|
+| A record of 1 MiB, a request of 16 MiB | 200 at each limit, and 413 one byte above |
+| A wiped gateway takes 8 s per million records on two busy cores | 3.0 to 3.1 s on two idle ones, which the page now says too |
+| Resuming 1,000 validators takes about a minute | 31 s on 4 cores, and 8 s for the first launch; corrected |
+| The supervisor grows by 30 to 70 bytes per draw | 46 MB after 1.2 million draws, and 28 MB with `retain` |
+| With `retain`, `repeated_draw_id` covers 458,752 draws | A repeat after 458,000 was proven, and the forgotten ids were reported |
+| After a power loss, an audit can exit with 2 | Once in 12 power losses. Each audit had every confirmed record. |
+| A fault's `retry_window` applies on one gateway | 429 twice on gateway 0, then 200 on gateway 1 |
+| A start reads the whole log, which a test still expected and no page said | True up to one segment; added |
+
+Not tried: the statements about an hour of load, slow or shared disks, and real machines.
