@@ -62,8 +62,8 @@ impl PreparedKey {
         }
         let factors = points.map(portable::compute_line_factors);
         #[cfg(target_arch = "x86_64")]
-        if let Some(unit) = vector::VectorUnit::detect_support() {
-            return unit.compute_pairings(self, factors) == Default::default();
+        if let Some(unit) = wildgate_limbs::VectorUnit::detect_support() {
+            return crate::vector::compute_pairings(unit, self, factors) == Default::default();
         }
         portable::compute_pairings(self, factors) == Default::default()
     }

@@ -107,8 +107,8 @@ pub fn compute_inverse_root(element: Fq) -> Fq {
 
 pub fn compute_inverse_roots(elements: &[Fq]) -> Vec<Fq> {
     #[cfg(target_arch = "x86_64")]
-    if let Some(unit) = crate::vector::VectorUnit::detect_support().filter(|_| elements.len() > 1) {
-        return unit.compute_inverse_roots(elements);
+    if let Some(unit) = wildgate_limbs::VectorUnit::detect_support().filter(|_| elements.len() > 1) {
+        return crate::vector::compute_inverse_roots(unit, elements);
     }
     elements.iter().copied().map(compute_inverse_root).collect()
 }

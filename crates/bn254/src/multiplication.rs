@@ -7,7 +7,7 @@ use ark_ff::{AdditiveGroup, BigInteger, Field, PrimeField};
 use crate::curve::{CUBE_ROOT, G1Affine, G1Projective};
 use crate::field::{Fq, compute_inverse_root};
 #[cfg(target_arch = "x86_64")]
-use crate::vector::VectorUnit;
+use wildgate_limbs::VectorUnit;
 
 pub const WINDOW_BITS: usize = 5;
 const TABLE_LENGTH: usize = 1 << (WINDOW_BITS - 2);
@@ -72,7 +72,7 @@ impl RecodedScalar {
     pub fn multiply_point(&self, point: G1Affine) -> G1Projective {
         #[cfg(target_arch = "x86_64")]
         if let Some(unit) = VectorUnit::detect_support() {
-            return unit.multiply_point(&self.0, point, None).0;
+            return crate::vector::multiply_point(unit, &self.0, point, None).0;
         }
         self.multiply_portably(point)
     }
@@ -81,7 +81,8 @@ impl RecodedScalar {
     pub fn multiply_and_invert(&self, point: G1Affine, y_squared: Fq) -> (G1Projective, Fq) {
         #[cfg(target_arch = "x86_64")]
         if let Some(unit) = VectorUnit::detect_support() {
-            let (product, inverse_root) = unit.multiply_point(&self.0, point, Some(y_squared));
+            let (product, inverse_root) =
+                crate::vector::multiply_point(unit, &self.0, point, Some(y_squared));
             return (
                 product,
                 inverse_root.zip(product.z.inverse()).map_or(Fq::ZERO, |(root, inverse)| root * inverse),

@@ -10,13 +10,12 @@ use ark_ff::{AdditiveGroup, Field, PrimeField};
 
 use crate::curve::{G1Affine, G2Projective};
 use crate::hashing::HashedMessage;
+#[cfg(target_arch = "x86_64")]
+use crate::hint::{decode_hint, encode_hint};
 use crate::multiplication::RecodedScalar;
 use crate::{PublicKey, Signature};
 #[cfg(target_arch = "x86_64")]
-use crate::{
-    hint::{decode_hint, encode_hint},
-    vector::VectorUnit,
-};
+use wildgate_limbs::VectorUnit;
 
 /// The table is sized for a genesis of this many validators, whose keys every launch derives on one thread.
 const EXPECTED_KEY_COUNT: usize = 100;
@@ -66,8 +65,12 @@ impl SigningKey {
     #[cfg(target_arch = "x86_64")]
     pub(crate) fn try_hint(&self, message: &[u8], dst: &[u8], hint: &[u8]) -> Option<Signature> {
         let unit = VectorUnit::detect_support()?;
-        unit.multiply_from_multiples(self.digits.get_digits(), &decode_hint(message, dst, hint)?)
-            .map(Signature)
+        crate::vector::multiply_from_multiples(
+            unit,
+            self.digits.get_digits(),
+            &decode_hint(message, dst, hint)?,
+        )
+        .map(Signature)
     }
 
     /// Multiplies the image of the hashed point `(x, y)` under the scaling by `y`, which needs only `y^2`. One

@@ -104,8 +104,8 @@ pub fn verify_statements(statements: &[Statement], dst: &[u8]) -> bool {
         .filter(|(point, _)| !point.is_zero())
         .collect();
     #[cfg(target_arch = "x86_64")]
-    if let Some(unit) = crate::vector::VectorUnit::detect_support() {
-        return unit.compute_pairings(&pairs) == Some(Fq12::ONE);
+    if let Some(unit) = wildgate_limbs::VectorUnit::detect_support() {
+        return crate::vector::compute_pairings(unit, &pairs) == Some(Fq12::ONE);
     }
     compute_portable_pairings(&pairs) == Some(Fq12::ONE)
 }

@@ -7,11 +7,9 @@ use std::arch::x86_64::*;
 use std::array;
 
 use blst::blst_fp;
+use wildgate_limbs::{LIMB_MASK, define_lanes, join_limbs, map_limbs, split_limbs};
 
-pub const LANE_COUNT: usize = 8;
 const LIMB_COUNT: usize = 8;
-const LIMB_BITS: usize = 52;
-const LIMB_MASK: u64 = (1 << LIMB_BITS) - 1;
 const MODULUS: [u64; LIMB_COUNT] = split_limbs([
     0xb9fe_ffff_ffff_aaab,
     0x1eab_fffe_b153_ffff,
@@ -41,48 +39,8 @@ const EXPORT_FACTOR: [u64; LIMB_COUNT] = split_limbs([
     0x15f6_5ec3_fa80_e493,
 ]);
 
-/// For each lane of a result, the lane of an operand that it takes.
-pub type Sources = [i64; LANE_COUNT];
-
-const fn split_limbs([a, b, c, d, e, f]: [u64; 6]) -> [u64; LIMB_COUNT] {
-    let mask = LIMB_MASK;
-    [
-        a & mask,
-        (a >> 52 | b << 12) & mask,
-        (b >> 40 | c << 24) & mask,
-        (c >> 28 | d << 36) & mask,
-        (d >> 16 | e << 48) & mask,
-        (e >> 4) & mask,
-        (e >> 56 | f << 8) & mask,
-        f >> 44,
-    ]
-}
-
-const fn join_limbs([a, b, c, d, e, f, g, h]: [u64; LIMB_COUNT]) -> [u64; 6] {
-    [
-        a | b << 52,
-        b >> 12 | c << 40,
-        c >> 24 | d << 28,
-        d >> 36 | e << 16,
-        e >> 48 | f << 4 | g << 56,
-        g >> 8 | h << 44,
-    ]
-}
-
-#[derive(Clone, Copy)]
-pub struct Lanes([__m512i; LIMB_COUNT]);
-
-/// Applies an expression to the corresponding limbs of its operands.
-macro_rules! map_limbs {
-    ($($operand:ident = $limbs:expr),+ => $result:expr) => {{
-        let mut limbs = [_mm512_setzero_si512(); LIMB_COUNT];
-        for (index, limb) in limbs.iter_mut().enumerate() {
-            $(let $operand = $limbs[index];)+
-            *limb = $result;
-        }
-        Lanes(limbs)
-    }};
-}
+// `reduce_value` takes a value from `-63p` to `64p`, and its quotient is less than 1.1 too low.
+define_lanes!(modulus: MODULUS, bias: 64, margin: 1 << 9);
 
 /// Evaluates an expression for each limb index. The compiler would keep a loop this long, and its sums in memory.
 macro_rules! unroll_rows {
@@ -102,13 +60,7 @@ impl Lanes {
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn load_scaled(elements: [blst_fp; 6]) -> Self {
-        let mut limbs = [[0; LANE_COUNT]; LIMB_COUNT];
-        for (lane, element) in elements.iter().enumerate() {
-            for (limb, number) in limbs.iter_mut().zip(split_limbs(element.l)) {
-                limb[lane] = number;
-            }
-        }
-        Self(bytemuck::must_cast(limbs))
+        Self::from_words(elements.iter().map(|element| element.l))
     }
 
     /// Reduced; the further lanes are 0.
@@ -122,79 +74,11 @@ impl Lanes {
     pub fn extract_elements(&self) -> [blst_fp; 6] {
         let product = self.multiply_lanes(&Self::repeat_limbs(EXPORT_FACTOR));
         let difference = product.subtract_lanes(Self::get_modulus_multiple(1)).normalize_limbs();
-        let [product, difference]: [[[u64; LANE_COUNT]; LIMB_COUNT]; 2] =
-            bytemuck::must_cast([product.0, difference.0]);
         array::from_fn(|lane| {
-            let is_below_modulus = (difference[LIMB_COUNT - 1][lane] as i64) < 0;
-            blst_fp {
-                l: join_limbs(if is_below_modulus { product } else { difference }.map(|limb| limb[lane])),
-            }
+            let limbs = difference.extract_limbs(lane);
+            let is_below_modulus = (limbs[LIMB_COUNT - 1] as i64) < 0;
+            blst_fp { l: join_limbs(if is_below_modulus { product.extract_limbs(lane) } else { limbs }) }
         })
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn repeat_limbs(limbs: [u64; LIMB_COUNT]) -> Self {
-        map_limbs!(limb = limbs => _mm512_set1_epi64(limb as i64))
-    }
-
-    /// Not normalized.
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn get_modulus_multiple(factor: u64) -> Self {
-        map_limbs!(limb = MODULUS => _mm512_set1_epi64((limb * factor) as i64))
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn add_lanes(self, other: Self) -> Self {
-        map_limbs!(left = self.0, right = other.0 => _mm512_add_epi64(left, right))
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn subtract_lanes(self, other: Self) -> Self {
-        map_limbs!(left = self.0, right = other.0 => _mm512_sub_epi64(left, right))
-    }
-
-    /// The lanes of `other` count from 8.
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn select_lanes(self, other: Self, sources: Sources) -> Self {
-        map_limbs!(low = self.0, high = other.0 => _mm512_permutex2var_epi64(low, bytemuck::must_cast(sources), high))
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn permute_lanes(self, sources: Sources) -> Self {
-        map_limbs!(limb = self.0 => _mm512_permutexvar_epi64(bytemuck::must_cast(sources), limb))
-    }
-
-    /// Propagates the carries. The top limb keeps the sign of a negative value.
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn normalize_limbs(mut self) -> Self {
-        for index in 1..LIMB_COUNT {
-            self.0[index] = _mm512_add_epi64(self.0[index], _mm512_srai_epi64::<52>(self.0[index - 1]));
-            self.0[index - 1] = _mm512_and_si512(self.0[index - 1], _mm512_set1_epi64(LIMB_MASK as i64));
-        }
-        self
-    }
-
-    /// Reduces a value from `-63p` to `64p` whose limbs are within `2^60` of 0. The quotient is estimated from the top
-    /// limb of the value plus `64p`; it is never too high, and less than 1.1 too low.
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn reduce_value(self) -> Self {
-        const TOP_LIMB: u64 = MODULUS[LIMB_COUNT - 1];
-        const RECIPROCAL: u64 = (1 << LIMB_BITS) / (TOP_LIMB + 1);
-        let top =
-            _mm512_add_epi64(self.0[LIMB_COUNT - 1], _mm512_set1_epi64(64 * TOP_LIMB as i64 - (1 << 9)));
-        let quotient =
-            _mm512_madd52hi_epu64(_mm512_set1_epi64(-64), top, _mm512_set1_epi64(RECIPROCAL as i64));
-        let multiple =
-            map_limbs!(limb = MODULUS => _mm512_mullo_epi64(_mm512_set1_epi64(limb as i64), quotient));
-        self.subtract_lanes(multiple).normalize_limbs()
     }
 
     /// Both factors must be reduced. The result is normalized and below `2p`.

@@ -6,8 +6,8 @@ use std::array;
 
 use blst::{blst_fp, blst_fp2, blst_fp6, blst_fp12};
 use proptest::prelude::*;
+use wildgate_limbs::VectorUnit;
 
-use super::VectorUnit;
 use super::tower::Fp12Lanes;
 use crate::portable;
 use crate::tests::{create_key, create_point, generate_scalar};
@@ -52,6 +52,6 @@ proptest! {
         let Some(unit) = VectorUnit::detect_support() else { return Ok(()) };
         let key = create_key(scalars[0]);
         let factors = [scalars[1], scalars[2]].map(create_point).map(portable::compute_line_factors);
-        prop_assert_eq!(unit.compute_pairings(&key, factors), portable::compute_pairings(&key, factors));
+        prop_assert_eq!(super::compute_pairings(unit, &key, factors), portable::compute_pairings(&key, factors));
     }
 }

@@ -3,8 +3,9 @@
 use std::array;
 
 use blst::{blst_fp2, blst_fp6, blst_fp12};
+use wildgate_limbs::Sources;
 
-use super::lanes::{Lanes, Sources, WideSum};
+use super::lanes::{Lanes, WideSum};
 
 const DEGREE: usize = 6;
 const OWN_LANES: Sources = [0, 1, 2, 3, 4, 5, 6, 7];

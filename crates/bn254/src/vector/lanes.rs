@@ -4,115 +4,49 @@
 //! `2p`. The linear operations keep neither property.
 
 use std::arch::x86_64::*;
-use std::array;
 
 use ark_ff::{AdditiveGroup, BigInt, BigInteger, MontConfig, MontFp, PrimeField};
+use wildgate_limbs::{LANE_COUNT, LIMB_MASK, define_lanes, join_limbs, map_limbs, split_limbs};
 
-use crate::field::{Fq, FqConfig, Limbs, raise_to_inverse_root};
+use crate::field::{Fq, FqConfig, raise_to_inverse_root};
 
-pub const LANE_COUNT: usize = 8;
 const LIMB_COUNT: usize = 5;
-const LIMB_MASK: u64 = (1 << 52) - 1;
 const MODULUS: [u64; LIMB_COUNT] = split_limbs(FqConfig::MODULUS.0);
 /// `R` over the Montgomery factor of `Fq`, and its inverse.
 const RADIX_RATIO: Fq = MontFp!("16");
 const INVERSE_RADIX_RATIO: Fq =
     MontFp!("12312136615409592312513603231707217237391675025980025810262583815737939742328");
 
-const fn split_limbs([a, b, c, d]: Limbs) -> [u64; LIMB_COUNT] {
-    let mask = LIMB_MASK;
-    [a & mask, (a >> 52 | b << 12) & mask, (b >> 40 | c << 24) & mask, (c >> 28 | d << 36) & mask, d >> 16]
-}
-
-#[derive(Clone, Copy)]
-pub struct Lanes([__m512i; LIMB_COUNT]);
-
-/// Applies an expression to the corresponding limbs of its operands.
-macro_rules! map_limbs {
-    ($($operand:ident = $lanes:expr),+ => $result:expr) => {{
-        let mut limbs = [_mm512_setzero_si512(); LIMB_COUNT];
-        for (index, limb) in limbs.iter_mut().enumerate() {
-            $(let $operand = $lanes.0[index];)+
-            *limb = $result;
-        }
-        Lanes(limbs)
-    }};
-}
-
-#[inline]
-#[target_feature(enable = "avx512ifma,avx512dq")]
-fn load_vector(numbers: [i64; LANE_COUNT]) -> __m512i {
-    let [a, b, c, d, e, f, g, h] = numbers;
-    _mm512_setr_epi64(a, b, c, d, e, f, g, h)
-}
+// `reduce_value` takes a value from `-31p` to `52p`, and its quotient is less than 1.7 too low.
+define_lanes!(modulus: MODULUS, bias: 32, margin: 1 << 10);
 
 impl Lanes {
     /// Reduced. The lanes after `elements` are 0.
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn from_elements(elements: &[Fq]) -> Self {
-        let mut limbs = [[0; LANE_COUNT]; LIMB_COUNT];
-        for (lane, element) in elements.iter().enumerate() {
-            for (limb, number) in limbs.iter_mut().zip(split_limbs((*element * RADIX_RATIO).0.0)) {
-                limb[lane] = number as i64;
-            }
-        }
-        Self(bytemuck::must_cast(limbs))
+        Self::from_words(elements.iter().map(|element| (*element * RADIX_RATIO).0.0))
     }
 
     /// `self` must be reduced.
     pub fn extract_element(&self, lane: usize) -> Fq {
-        let limbs: [[u64; LANE_COUNT]; LIMB_COUNT] = bytemuck::must_cast(self.0);
-        let [a, b, c, d, e] = array::from_fn(|index| limbs[index][lane]);
-        let mut number = BigInt([a | b << 52, b >> 12 | c << 40, c >> 24 | d << 28, d >> 36 | e << 16]);
+        let mut number = BigInt(join_limbs(self.extract_limbs(lane)));
         if number >= Fq::MODULUS {
             number.sub_with_borrow(&Fq::MODULUS);
         }
         Fq::new_unchecked(number) * INVERSE_RADIX_RATIO
     }
 
-    /// `p` in each lane.
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn get_modulus() -> Self {
-        map_limbs!(limb = (MODULUS,) => _mm512_set1_epi64(limb as i64))
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn add_lanes(self, other: Self) -> Self {
-        map_limbs!(left = self, right = other => _mm512_add_epi64(left, right))
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn subtract_lanes(self, other: Self) -> Self {
-        map_limbs!(left = self, right = other => _mm512_sub_epi64(left, right))
-    }
-
     /// Multiplies each lane by its own small integer.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn scale_lanes(self, factors: [i64; LANE_COUNT]) -> Self {
-        map_limbs!(limb = self => _mm512_mullo_epi64(limb, load_vector(factors)))
+        map_limbs!(limb = self.0 => _mm512_mullo_epi64(limb, bytemuck::must_cast(factors)))
     }
 
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn scale_all(self, factor: i64) -> Self {
         self.scale_lanes([factor; LANE_COUNT])
-    }
-
-    /// Lane `i` of the result is lane `sources[i]` of `self` or, from 8 on, lane `sources[i] - 8` of `other`.
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn select_lanes(self, other: Self, sources: [i64; LANE_COUNT]) -> Self {
-        map_limbs!(low = self, high = other => _mm512_permutex2var_epi64(low, load_vector(sources), high))
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn permute_lanes(self, sources: [i64; LANE_COUNT]) -> Self {
-        map_limbs!(limb = self => _mm512_permutexvar_epi64(load_vector(sources), limb))
     }
 
     /// Sets each lane whose bit is in `mask` to lane `source` of `other`.
@@ -122,30 +56,6 @@ impl Lanes {
         for (limb, &other_limb) in self.0.iter_mut().zip(&other.0) {
             *limb = _mm512_mask_permutexvar_epi64(*limb, mask, _mm512_set1_epi64(source), other_limb);
         }
-    }
-
-    /// Propagates the carries of a value from 0 to `84p`.
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn normalize_limbs(mut self) -> Self {
-        for index in 1..LIMB_COUNT {
-            self.0[index] = _mm512_add_epi64(self.0[index], _mm512_srai_epi64::<52>(self.0[index - 1]));
-            self.0[index - 1] = _mm512_and_si512(self.0[index - 1], _mm512_set1_epi64(LIMB_MASK as i64));
-        }
-        self
-    }
-
-    /// Reduces a value from `-31p` to `52p` whose limbs are within `2^60` of 0. The quotient is estimated from the top
-    /// limb of the value plus `32p`; it is never too high, and less than 1.7 too low.
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn reduce_value(self) -> Self {
-        const RECIPROCAL: u64 = (1 << 52) / (MODULUS[4] + 1);
-        let top = _mm512_add_epi64(self.0[4], _mm512_set1_epi64(32 * MODULUS[4] as i64 - (1 << 10)));
-        let quotient =
-            _mm512_madd52hi_epu64(_mm512_set1_epi64(-32), top, _mm512_set1_epi64(RECIPROCAL as i64));
-        let multiple = map_limbs!(limb = Self::get_modulus() => _mm512_mullo_epi64(limb, quotient));
-        self.subtract_lanes(multiple).normalize_limbs()
     }
 
     #[inline]
@@ -201,7 +111,7 @@ impl WideSum {
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn divide_by_radix(mut self) -> Lanes {
-        let (modulus, inverse) = (Lanes::get_modulus(), _mm512_set1_epi64(FqConfig::INV as i64));
+        let (modulus, inverse) = (Lanes::repeat_limbs(MODULUS), _mm512_set1_epi64(FqConfig::INV as i64));
         for row in 0..LIMB_COUNT {
             let limb = _mm512_add_epi64(self.low[row], self.high[row]);
             let factor = _mm512_madd52lo_epu64(_mm512_setzero_si512(), limb, inverse);
@@ -212,7 +122,7 @@ impl WideSum {
                 self.add_term(row + column, factor, modulus.0[column]);
             }
         }
-        map_limbs!(low = (&self.low[LIMB_COUNT..],), high = (&self.high[LIMB_COUNT..],) => _mm512_add_epi64(low, high))
+        map_limbs!(low = self.low[LIMB_COUNT..], high = self.high[LIMB_COUNT..] => _mm512_add_epi64(low, high))
     }
 }
 

@@ -12,48 +12,42 @@ mod pairing;
 mod tests;
 mod tower;
 
-use std::arch::is_x86_feature_detected;
+use wildgate_limbs::VectorUnit;
 
 use crate::curve::{Fq12, G1Affine, G1Projective, G2Affine};
 use crate::field::Fq;
 use crate::hint::Multiples;
 
-/// Exists only if the CPU has the instructions.
-#[derive(Clone, Copy)]
-pub struct VectorUnit(());
+/// See [`crate::field::compute_inverse_root`].
+pub fn compute_inverse_roots(_unit: VectorUnit, elements: &[Fq]) -> Vec<Fq> {
+    // SAFETY: `_unit` shows that the CPU has the instructions.
+    unsafe { lanes::compute_inverse_roots(elements) }
+}
 
-impl VectorUnit {
-    pub fn detect_support() -> Option<Self> {
-        (is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512dq")).then_some(Self(()))
-    }
+/// `digits` are those of both halves of a scalar, least significant first, and each pair is 0 or a sixth
+/// root of unity. The inverse root of `radicand` comes at no further cost, if the scalar has full length.
+pub fn multiply_point(
+    _unit: VectorUnit,
+    digits: &[[i8; 2]],
+    point: G1Affine,
+    radicand: Option<Fq>,
+) -> (G1Projective, Option<Fq>) {
+    // SAFETY: as above.
+    unsafe { multiplication::multiply_point(digits, point, radicand) }
+}
 
-    /// See [`crate::field::compute_inverse_root`].
-    pub fn compute_inverse_roots(self, elements: &[Fq]) -> Vec<Fq> {
-        // SAFETY: `self` shows that the CPU has the instructions.
-        unsafe { lanes::compute_inverse_roots(elements) }
-    }
+/// The product of the first of `multiples`; `None` if any other is false, or if the product is the identity.
+pub fn multiply_from_multiples(
+    _unit: VectorUnit,
+    digits: &[[i8; 2]],
+    multiples: &Multiples,
+) -> Option<G1Affine> {
+    // SAFETY: as above.
+    unsafe { multiplication::multiply_from_multiples(digits, multiples) }
+}
 
-    /// `digits` are those of both halves of a scalar, least significant first, and each pair is 0 or a sixth
-    /// root of unity. The inverse root of `radicand` comes at no further cost, if the scalar has full length.
-    pub fn multiply_point(
-        self,
-        digits: &[[i8; 2]],
-        point: G1Affine,
-        radicand: Option<Fq>,
-    ) -> (G1Projective, Option<Fq>) {
-        // SAFETY: as above.
-        unsafe { multiplication::multiply_point(digits, point, radicand) }
-    }
-
-    /// The product of the first of `multiples`; `None` if any other is false, or if the product is the identity.
-    pub fn multiply_from_multiples(self, digits: &[[i8; 2]], multiples: &Multiples) -> Option<G1Affine> {
-        // SAFETY: as above.
-        unsafe { multiplication::multiply_from_multiples(digits, multiples) }
-    }
-
-    /// The product of the pairings. No point may be the identity.
-    pub fn compute_pairings(self, pairs: &[(G1Affine, G2Affine)]) -> Option<Fq12> {
-        // SAFETY: as above.
-        unsafe { pairing::compute_pairings(pairs) }
-    }
+/// The product of the pairings. No point may be the identity.
+pub fn compute_pairings(_unit: VectorUnit, pairs: &[(G1Affine, G2Affine)]) -> Option<Fq12> {
+    // SAFETY: as above.
+    unsafe { pairing::compute_pairings(pairs) }
 }

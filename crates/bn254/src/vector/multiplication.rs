@@ -6,8 +6,9 @@
 //! square root instead. With a [hint](crate::hint), each lane has a chain of its own.
 
 use ark_ff::{AdditiveGroup, BigInteger, Field, Zero};
+use wildgate_limbs::LANE_COUNT;
 
-use super::lanes::{LANE_COUNT, Lanes, WideSum, sum_products};
+use super::lanes::{Lanes, WideSum, sum_products};
 use crate::curve::{CUBE_ROOT, G1Affine, G1Projective};
 use crate::field::{Fq, INVERSE_ROOT_EXPONENT};
 use crate::hint::{DOUBLING_COUNT, MULTIPLE_COUNT, Multiples};
@@ -40,7 +41,7 @@ fn double_point(point: Lanes, exponent_bits: [bool; 2]) -> Lanes {
         point.permute_lanes([Y, Y, Z, Z, W, SQUARE, factors[0], ONE]),
     );
     let (s, t) = (first.permute_lanes([1; _]), first.permute_lanes([2; _]));
-    let difference = s.add_lanes(Lanes::get_modulus().scale_all(4)).subtract_lanes(t.scale_all(3));
+    let difference = s.add_lanes(Lanes::get_modulus_multiple(4)).subtract_lanes(t.scale_all(3));
     let left = difference
         .select_lanes(s.scale_all(8), [0, 1, 10, 11, 12, 5, 6, 7])
         .select_lanes(first, [0, 1, 2, 3, 4, 8 + SQUARE, 8 + POWER, 8 + ONE]);
@@ -65,7 +66,7 @@ impl Points {
             (z.multiply_lanes(z), y.multiply_lanes(y), x.multiply_lanes(y), y.multiply_lanes(z));
         let t = zz.scale_all(9).reduce_value();
         let difference =
-            s.add_lanes(Lanes::get_modulus().scale_all(6)).subtract_lanes(t.scale_all(3)).normalize_limbs();
+            s.add_lanes(Lanes::get_modulus_multiple(6)).subtract_lanes(t.scale_all(3)).normalize_limbs();
         let octuple_s = s.scale_all(8).normalize_limbs();
         self.0 = [
             xy.scale_all(2).normalize_limbs().multiply_lanes(&difference),
@@ -81,7 +82,7 @@ impl Points {
         let (xx, yy, zz) = (x1.multiply_lanes(x2), y1.multiply_lanes(y2), z1.multiply_lanes(z2));
         let (xy, yz) = (sum_products(&[[x1, y2], [x2, y1]]), sum_products(&[[y1, z2], [y2, z1]]));
         let b_xz = sum_products(&[[x1, z2], [x2, z1]]).multiply_lanes(triple_b);
-        let (b_zz, zero) = (zz.multiply_lanes(triple_b), Lanes::get_modulus().scale_all(2));
+        let (b_zz, zero) = (zz.multiply_lanes(triple_b), Lanes::get_modulus_multiple(2));
         let (sum, difference) =
             (yy.add_lanes(b_zz).normalize_limbs(), yy.add_lanes(zero).subtract_lanes(b_zz).normalize_limbs());
         let (triple_xx, negated_yz) =

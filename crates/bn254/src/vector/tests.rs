@@ -6,8 +6,8 @@ use std::io::Write;
 use ark_bn254::Fr;
 use ark_ec::{AffineRepr, CurveGroup};
 use proptest::prelude::*;
+use wildgate_limbs::VectorUnit;
 
-use super::VectorUnit;
 use super::lanes::Lanes;
 use crate::SigningKey;
 use crate::curve::{G1Affine, G2Affine};
@@ -31,7 +31,8 @@ fn detect_or_report_skip() -> Option<VectorUnit> {
 
 #[target_feature(enable = "avx512ifma,avx512dq")]
 fn reduce_multiple(element: Fq, is_offset: bool, factor: i64) -> Fq {
-    let lanes = Lanes::from_elements(&[element]).add_lanes(Lanes::get_modulus().scale_all(is_offset.into()));
+    let lanes = Lanes::from_elements(&[element])
+        .add_lanes(Lanes::get_modulus_multiple(1).scale_all(is_offset.into()));
     lanes.normalize_limbs().scale_all(factor).reduce_value().extract_element(0)
 }
 
@@ -53,7 +54,7 @@ proptest! {
     fn roots_match(elements in prop::collection::vec(generate_element().prop_map(convert_fq), 0..20)) {
         let Some(unit) = detect_or_report_skip() else { return Ok(()) };
         let expected: Vec<_> = elements.iter().copied().map(compute_inverse_root).collect();
-        prop_assert_eq!(unit.compute_inverse_roots(&elements), expected);
+        prop_assert_eq!(super::compute_inverse_roots(unit, &elements), expected);
     }
 
     #[test]
@@ -89,6 +90,6 @@ proptest! {
             ((G1Affine::generator() * first).into_affine(), (G2Affine::generator() * second).into_affine())
         };
         let pairs: Vec<_> = scalars.iter().map(|scalars| create_pair(scalars.map(Fr::from))).collect();
-        prop_assert_eq!(unit.compute_pairings(&pairs), compute_portable_pairings(&pairs));
+        prop_assert_eq!(super::compute_pairings(unit, &pairs), compute_portable_pairings(&pairs));
     }
 }

@@ -1,8 +1,9 @@
 //! The extension fields in lanes. Every value that a function here takes or returns is reduced.
 
 use ark_ff::Fp6;
+use wildgate_limbs::LANE_COUNT;
 
-use super::lanes::{LANE_COUNT, Lanes, WideSum, sum_products};
+use super::lanes::{Lanes, WideSum, sum_products};
 use crate::curve::{Fq2, Fq12};
 
 /// By lane of the result: a lane of the first of two operands or, from 8 on, of the second.
@@ -29,7 +30,7 @@ impl ComplexLanes {
     #[inline(never)]
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn combine_terms(terms: &[(&Self, &[Selection; 2])]) -> Self {
-        let zero = Lanes::get_modulus().scale_all(0);
+        let zero = Lanes::get_modulus_multiple(0);
         let (mut real, mut imaginary) = (zero, zero);
         for &(operand, &[sources, factors]) in terms {
             real = real.add_lanes(operand.real.permute_lanes(sources).scale_lanes(factors));
@@ -61,7 +62,7 @@ impl ComplexLanes {
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
     fn negate_imaginary(&self) -> Lanes {
-        Lanes::get_modulus().scale_all(2).subtract_lanes(self.imaginary).normalize_limbs()
+        Lanes::get_modulus_multiple(2).subtract_lanes(self.imaginary).normalize_limbs()
     }
 
     /// Each of `sources` selects one factor, from `left` and from `right`.
