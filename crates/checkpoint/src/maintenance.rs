@@ -93,7 +93,11 @@ impl Maintenance {
                 continue;
             };
             let (height, floors) = (reader.get_committed_height(), compute_floors(self.owner, retention));
-            if Instant::now() >= exit_time && measure_extent(&reader, retention).is_below_retention() {
+            // The extent visits all uncommitted blocks, so the comparison of the heights comes first.
+            if Instant::now() >= exit_time
+                && height < retention.first_height
+                && measure_extent(&reader, retention).is_below_retention()
+            {
                 let first_height = retention.first_height;
                 return BelowRetention(format!(
                     "its log ends at height {height}, below the retained height {first_height}"
@@ -149,7 +153,7 @@ impl Maintenance {
             return run_in_background(move || Ok(reader.restore_blocks(&blocks)?)).await;
         }
         let floor = reader.get_floors().block_height.max(Height(1));
-        let mut rotation = log.with_log(|log| Rotation::new(log))?;
+        let mut rotation = log.with_log(|log| Rotation::new(log, self.owner))?;
         let initial_end = rotation.get_history_end();
         for _ in 0..RESTORED_RANGE_COUNT {
             let end @ (end_height, _) = rotation.get_history_end();
@@ -171,10 +175,10 @@ impl Maintenance {
             report_progress();
         }
         anyhow::ensure!(rotation.get_history_end() != initial_end, describe_failure(initial_end.0));
-        let (log, owner) = (log.clone(), self.owner);
+        let log = log.clone();
         run_in_background(move || {
             let checkpoint = rotation.get_reader().read_checkpoint()?.context("the log has no checkpoint")?;
-            Ok(rotation.finish(owner, &checkpoint, &*log)?)
+            Ok(rotation.finish(&checkpoint, &*log)?)
         })
         .await
     }

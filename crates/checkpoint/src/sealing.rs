@@ -73,7 +73,7 @@ pub fn seal_segments(
     directory: &Path,
     limits: &SegmentLimits,
 ) -> anyhow::Result<()> {
-    let mut rotation = log.with_log(|log| Rotation::new(log))?;
+    let mut rotation = log.with_log(|log| Rotation::new(log, owner))?;
     let reader = rotation.get_reader().clone();
     check_free_space(directory, limits, &reader)?;
     let (mut chain, sealed_height) =
@@ -93,7 +93,7 @@ pub fn seal_segments(
         }
     }
     if chain.state.chain.get_height() > sealed_height {
-        rotation.finish(owner, &chain.state.encode_state(), log)?;
+        rotation.finish(&chain.state.encode_state(), log)?;
         tracing::debug!(height = %reader.get_sealed_height(), "sealed the log");
     }
     Ok(())

@@ -14,12 +14,14 @@ use crate::error::IoContext as _;
 use crate::frame::{BodyCodec, DataBody, FILE_HEADER_BYTES, FileHeader, FrameFile, Location};
 use crate::height_table::{HeightEntry, HeightTable};
 use crate::index::{Index, MISSING_DATA, NO_BATCHES};
+use crate::recent_blocks::RecentBlocks;
 use crate::replay::{Replay, ReplayEvent};
 use crate::{Damage, StorageError};
 
 pub struct ActiveFile {
     pub frames: FrameFile,
     pub index: Mutex<Index>,
+    pub recent_blocks: Mutex<RecentBlocks>,
     /// `None` if the file starts at genesis.
     pub base: Option<StoredBase>,
     /// The first block frame that a read has found damaged.
@@ -36,7 +38,13 @@ pub struct FileEnd {
 
 impl ActiveFile {
     pub fn new(frames: FrameFile, index: Index, base: Option<StoredBase>) -> Self {
-        Self { frames, index: Mutex::new(index), base, damaged_block_offset: OnceLock::new() }
+        Self {
+            frames,
+            index: Mutex::new(index),
+            recent_blocks: Mutex::default(),
+            base,
+            damaged_block_offset: OnceLock::new(),
+        }
     }
 
     pub fn replay_file(
@@ -112,8 +120,13 @@ impl ActiveFile {
     }
 
     pub fn read_block(&self, height: Height) -> Result<Option<Block>, StorageError> {
-        let block = self.read_entry(height)?.map(|entry| self.frames.read_body(entry.block)).transpose();
-        block.inspect_err(|error| self.record_error(error))
+        let Some(entry) = self.read_entry(height)? else { return Ok(None) };
+        let body = self.recent_blocks.lock().copy_body(entry.block);
+        let block = body.and_then(|body| borsh::from_slice(&body).ok());
+        block
+            .map_or_else(|| self.frames.read_body(entry.block), Ok)
+            .map(Some)
+            .inspect_err(|error| self.record_error(error))
     }
 
     /// `None` if `location` is no frame, or a damaged one.

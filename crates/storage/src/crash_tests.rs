@@ -184,7 +184,7 @@ impl Node<'_> {
 
     /// Seals some segments, and restores some below the log's first height.
     fn rotate_log(&self) {
-        let mut rotation = self.with_log(|log| Rotation::new(log)).unwrap();
+        let mut rotation = self.with_log(|log| Rotation::new(log, OWNER)).unwrap();
         let reader = rotation.get_reader().clone();
         let mut base_height = reader.get_sealed_height().0;
         while let end_height = base_height + draw_number(1..40)
@@ -201,7 +201,7 @@ impl Node<'_> {
         }
         // Otherwise the rotation is abandoned.
         if base_height > 0 && draw_number(0..8) > 0 {
-            rotation.finish(OWNER, &build_checkpoint(Height(base_height)), self).unwrap();
+            rotation.finish(&build_checkpoint(Height(base_height)), self).unwrap();
             assert_eq!(reader.get_sealed_height(), Height(base_height));
             confirm_state(|confirmed| confirmed.first_height = reader.get_first_height());
         }

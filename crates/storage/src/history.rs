@@ -3,6 +3,7 @@
 use wildgate_types::{Block, CHECKPOINT_PART_BYTES, CheckpointId, Height, Peer};
 
 use crate::base::StoredBase;
+use crate::bulk_io::IoMode;
 use crate::segment::SegmentRange;
 use crate::{ChainSize, Floors, LogReader, StorageError};
 
@@ -95,7 +96,8 @@ impl LogReader {
     pub fn scrub_segment(&self, height: Height) -> Result<(), StorageError> {
         let Some(segment) = self.0.sealed.find_segment(height) else { return Ok(()) };
         let data_height = self.get_floors().data_height;
-        for height in segment.list_batch_heights()?.filter(|&height| height >= data_height) {
+        let mode = self.get_owner().map_or(IoMode::Buffered, IoMode::for_owner);
+        for height in segment.list_suspect_heights(mode)?.filter(|&height| height >= data_height) {
             if segment.read_data(height)?.is_none() {
                 self.0.sealed.mark_missing(height)?;
             }

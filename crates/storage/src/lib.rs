@@ -12,6 +12,7 @@ mod active_file;
 mod appender;
 mod base;
 mod block_page;
+mod bulk_io;
 #[cfg(test)]
 mod crash_tests;
 mod directory;
@@ -26,6 +27,7 @@ mod log_chain;
 mod overwrite_check;
 mod page_file;
 mod reader;
+mod recent_blocks;
 mod replay;
 mod rotation;
 mod sealed;

@@ -14,6 +14,7 @@ use wildgate_types::{
 
 use crate::active_file::ActiveFile;
 use crate::base::Base;
+use crate::bulk_io::IoMode;
 use crate::directory::LockedDirectory;
 use crate::frame::{BodyCodec, FRAME_HEADER_BYTES};
 use crate::segment::{Segment, SegmentRange};
@@ -48,6 +49,7 @@ struct Snapshot {
 
 /// A log has at most one at a time. Dropping it removes the files that the log does not list.
 pub struct Rotation {
+    owner: Peer,
     reader: LogReader,
     directory: Arc<LockedDirectory>,
     source: Arc<ActiveFile>,
@@ -65,7 +67,7 @@ pub struct Rotation {
 
 impl Rotation {
     /// Does no IO.
-    pub fn new(log: &Log) -> Self {
+    pub fn new(log: &Log, owner: Peer) -> Self {
         let source = log.writer.file.clone();
         let index = source.index.lock();
         let snapshot = Snapshot {
@@ -76,6 +78,7 @@ impl Rotation {
         };
         drop(index);
         Self {
+            owner,
             reader: log.get_reader(),
             directory: log.directory.clone(),
             snapshot,
@@ -118,7 +121,8 @@ impl Rotation {
             })
             .ok_or(StorageError::UnlinkedSegment)?;
         let segment = self.create_segment(range, blocks)?;
-        segment.write_data(|height| self.source.read_valid_data(height, Some))?;
+        segment
+            .write_data(IoMode::for_owner(self.owner), |height| self.source.read_valid_data(height, Some))?;
         segment.examine_files()?;
         self.segments.push(segment);
         (self.base_height, self.base_hash) = (range.last_height, range.last_hash);
@@ -151,17 +155,18 @@ impl Rotation {
     }
 
     /// Switches `log` to the new file. `checkpoint` is the encoded state after the last sealed block.
-    pub fn finish(
-        mut self,
-        owner: Peer,
-        checkpoint: &[u8],
-        log: &impl SharedLog,
-    ) -> Result<(), StorageError> {
+    pub fn finish(mut self, checkpoint: &[u8], log: &impl SharedLog) -> Result<(), StorageError> {
         self.has_files = true;
         self.record_checkpoint(checkpoint);
         let checkpoint_ids = self.checkpoint_ids.clone();
         let segments = self.segments.iter().map(|segment| segment.range).collect();
-        let base = Base { owner, height: self.base_height, hash: self.base_hash, segments, checkpoint_ids };
+        let base = Base {
+            owner: self.owner,
+            height: self.base_height,
+            hash: self.base_hash,
+            segments,
+            checkpoint_ids,
+        };
         let mut target = self.directory.create_successor(&self.reader, base, checkpoint)?;
         self.copy_snapshot(&mut target)?;
         self.directory.fsync_entries()?;

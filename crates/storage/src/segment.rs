@@ -15,6 +15,7 @@ use wildgate_types::{Block, BlockData, Digest, Height, encode_value};
 
 use crate::StorageError;
 use crate::block_page::{encode_page, restore_votes};
+use crate::bulk_io::IoMode;
 use crate::directory::TEMPORARY_BLOCKS_FILE_NAME;
 use crate::durability::{fsync_file, remove_file, rename_file};
 use crate::error::IoContext as _;
@@ -122,16 +123,19 @@ impl Segment {
     /// Writes the data file of a segment that no log lists yet. The caller fsyncs the directory.
     pub fn write_data(
         &self,
+        mode: IoMode,
         mut read_data: impl FnMut(Height) -> Result<Option<BlockData>, StorageError>,
     ) -> Result<(), StorageError> {
         let path = self.build_path(DATA_EXTENSION);
-        let mut file =
+        let file =
             remove_file(&path).and_then(|()| self.open_data_writer()).name_operation("create", &path)?;
+        let mut writer = file.start_bodies(mode).name_operation("write", &path)?;
         let (mut slots, mut volatile_bytes) = (vec![Slot::default(); self.range.count_heights()], 0);
         for (index, height) in self.range.list_heights().enumerate() {
-            let Some(data) = read_data(height)? else { continue };
-            let body = encode_value(&data);
-            slots[index] = file.append_body(index, &body).name_operation("write", &path)?;
+            let Some(body) = read_data(height)?.as_ref().map(encode_value) else { continue };
+            slots[index] =
+                file.create_slot(index, writer.get_end_offset(), &body).name_operation("write", &path)?;
+            writer.append_bytes(&body).name_operation("write", &path)?;
             volatile_bytes += body.len();
             if volatile_bytes > MAX_VOLATILE_BYTES {
                 volatile_bytes = 0;
@@ -141,7 +145,11 @@ impl Segment {
         if slots.iter().all(|slot| slot.is_empty()) {
             return remove_file(&path).name_operation("remove", &path);
         }
-        file.write_slots(0, &slots).and_then(|()| fsync_file(&file.file)).name_operation("write", &path)
+        writer
+            .finish_file()
+            .and_then(|()| file.write_slots(0, &slots))
+            .and_then(|()| fsync_file(&file.file))
+            .name_operation("write", &path)
     }
 
     fn open_data_writer(&self) -> io::Result<SlotFile> {
@@ -205,6 +213,16 @@ impl Segment {
             body.map(|body| borsh::from_slice(&body)).transpose()
         };
         read_body().name_operation("read", &self.build_path(DATA_EXTENSION))
+    }
+
+    /// The heights with batches whose data a bulk read does not find intact. [`Self::read_data`] decides on those.
+    pub fn list_suspect_heights(&self, mode: IoMode) -> Result<impl Iterator<Item = Height>, StorageError> {
+        let results =
+            self.open_data().and_then(|file| file.map_or(Ok(Vec::new()), |file| file.verify_bodies(mode)));
+        let results = results.name_operation("read", &self.build_path(DATA_EXTENSION))?;
+        let is_suspect =
+            move |&height: &Height| results.get(self.locate_height(height) as usize) != Some(&true);
+        Ok(self.list_batch_heights()?.filter(is_suspect))
     }
 
     pub fn is_examined(&self) -> bool {

@@ -8,6 +8,8 @@ use std::path::Path;
 use bytemuck::{Pod, Zeroable};
 use wildgate_types::Digest;
 
+use crate::bulk_io::{BulkReader, BulkWriter, IoMode};
+
 /// Zeros are an empty slot.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
@@ -86,11 +88,36 @@ impl SlotFile {
         Ok((!slot.is_empty() && slot.checksum == self.compute_checksum(index, &body)).then_some(body))
     }
 
+    /// By slot: whether a bulk read finds an intact body.
+    pub fn verify_bodies(&self, mode: IoMode) -> io::Result<Vec<bool>> {
+        let mut reader = BulkReader::new(&self.file, mode);
+        let mut slots = Vec::from_iter(self.read_slots(0, self.slot_count)?.into_iter().enumerate());
+        // A repair appends in any order of heights.
+        slots.sort_unstable_by_key(|(_, slot)| slot.offset);
+        let mut results = vec![false; self.slot_count];
+        for (index, slot) in slots.into_iter().filter(|(_, slot)| !slot.is_empty()) {
+            let body = reader.read_bytes(&self.file, slot.offset, slot.body_size as usize);
+            results[index] = body.is_some_and(|body| slot.checksum == self.compute_checksum(index, body));
+        }
+        Ok(results)
+    }
+
     /// No reader finds `body` until the result is passed to [`Self::write_slots`].
     pub fn append_body(&mut self, index: usize, body: &[u8]) -> io::Result<Slot> {
         let offset = self.size.max(locate_slot(self.slot_count));
         self.file.write_all_at(body, offset)?;
         self.size = offset + body.len() as u64;
+        self.create_slot(index, offset, body)
+    }
+
+    /// Starts the bodies of an empty file. The caller passes each to the writer, after [`Self::create_slot`].
+    pub fn start_bodies(&self, mode: IoMode) -> io::Result<BulkWriter<'_>> {
+        let mut writer = BulkWriter::new(&self.file, mode);
+        writer.append_bytes(&vec![0; locate_slot(self.slot_count) as usize])?;
+        Ok(writer)
+    }
+
+    pub fn create_slot(&self, index: usize, offset: u64, body: &[u8]) -> io::Result<Slot> {
         let body_size = u32::try_from(body.len()).map_err(io::Error::other)?;
         Ok(Slot { offset, body_size, checksum: self.compute_checksum(index, body) })
     }

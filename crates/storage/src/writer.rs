@@ -97,6 +97,9 @@ impl FileWriter {
                 FrameHeader::new(kind, frames.is_empty() && self.appender.count_volatile_bytes() == 0, body);
             let location = Location { offset, body_size: header.body_size };
             header_bytes.copy_from_slice(&header.encode_header(self.file.frames.salt, location.offset));
+            if is_block(&record) {
+                self.file.recent_blocks.lock().insert_body(offset, body);
+            }
             frames.push((location, record));
         }
         frames
