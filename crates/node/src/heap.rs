@@ -4,6 +4,7 @@
 //! trimming every past leader would keep that peak. See `journal/allocator.md`.
 
 use std::ffi::{OsStr, OsString};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use nix::sys::resource::{UsageWho, getrusage};
@@ -40,6 +41,13 @@ const THREAD_CACHE_TUNABLE: &str = "glibc.malloc.tcache_count=0";
 pub fn build_heap_tunables(identity: Peer, inherited: Option<OsString>) -> OsString {
     let own = matches!(identity, Peer::Validator(_)).then(|| THREAD_CACHE_TUNABLE.into());
     own.into_iter().chain(inherited).collect::<Vec<_>>().join(OsStr::new(":"))
+}
+
+static ARE_TRIMS_SUSPENDED: AtomicBool = AtomicBool::new(false);
+
+/// For a leader, whose next batch would fault the released pages in again. Explicit calls of [`trim_heap`] still act.
+pub fn suspend_trims(is_suspended: bool) {
+    ARE_TRIMS_SUSPENDED.store(is_suspended, Ordering::Relaxed);
 }
 
 /// A process's totals up to `time`.
@@ -84,6 +92,9 @@ impl HeapTrimmer {
     }
 
     pub fn trim_if_due(&mut self) {
+        if ARE_TRIMS_SUSPENDED.load(Ordering::Relaxed) {
+            return;
+        }
         let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) else { return };
         let now = Instant::now();
         if !self.poll_trim(now, usage.minor_page_faults() as u64) {

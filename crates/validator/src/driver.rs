@@ -35,7 +35,7 @@ use crate::entry_checks::EntryChecks;
 use crate::events::EventRecorder;
 use crate::fsync_delegate::{FsyncClient, create_fsync_channel};
 use crate::leader_forecast::LeaderForecast;
-use crate::report::{DriverStatus, ReportSchedule};
+use crate::report::DriverStatus;
 use crate::requests::DriverRequest;
 use crate::segment_reads::SegmentReads;
 
@@ -60,7 +60,6 @@ pub(crate) struct Driver {
     start_time: Instant,
     round_trip_sampler: RoundTripSampler,
     status: Option<DriverStatus>,
-    reports: ReportSchedule,
     is_hostile: bool,
     /// `NodeFaults::catch_up_height`, until it has been reported.
     catch_up_height: Option<Height>,
@@ -127,7 +126,6 @@ impl Driver {
             start_time,
             round_trip_sampler: RoundTripSampler::default(),
             status: None,
-            reports: ReportSchedule::default(),
             is_hostile: false,
             catch_up_height: None,
         };
@@ -167,7 +165,7 @@ impl Driver {
                 self.serve_shard_request();
             }
             let deadline = if self.shard_requests.is_empty() {
-                self.participant.get_next_deadline().min(self.reports.due_time).min(self.get_relay_deadline())
+                self.participant.get_next_deadline().min(self.get_relay_deadline())
             } else {
                 Duration::ZERO
             };
@@ -219,7 +217,7 @@ impl Driver {
         }
         let reached_height =
             self.catch_up_height.take_if(|height| *height <= self.participant.get_chain().get_height());
-        if self.reports.poll_report(now) || reached_height.is_some() {
+        if reached_height.is_some() {
             self.validator.status.send_modify(|_| {});
         }
         Ok(())
@@ -242,8 +240,7 @@ impl Driver {
 
     #[cold]
     fn handle_request(&mut self, request: DriverRequest) -> anyhow::Result<()> {
-        self.reports.record_change();
-        match request {
+        let result = match request {
             DriverRequest::ApplyFaults => {
                 self.apply_faults();
                 self.handle_input(Input::Timer)
@@ -254,7 +251,9 @@ impl Driver {
                 self.validator.chain_verified.notify_waiters();
                 Ok(())
             }
-        }
+        };
+        self.validator.report_flag.record_change();
+        result
     }
 
     fn apply_faults(&mut self) {
@@ -376,15 +375,17 @@ impl Driver {
         if !committed.is_empty() {
             self.publish_commits(&committed);
         }
-        if self.is_hostile || !committed.is_empty() || !events.is_empty() {
-            self.reports.record_change();
-        }
+        let has_change = self.is_hostile || !committed.is_empty() || !events.is_empty();
         // Before the events, so that no report counts a lost voting state and still shows it intact.
         let status = DriverStatus::read_status(&self.participant);
         if self.status != Some(status) {
             status.publish_change(self.status.replace(status), &self.validator);
         }
-        events.into_iter().try_for_each(|event| self.recorder.record_event(&self.validator, event))
+        events.into_iter().try_for_each(|event| self.recorder.record_event(&self.validator, event))?;
+        if has_change {
+            self.validator.report_flag.record_change();
+        }
+        Ok(())
     }
 
     /// Makes the log durable if an output has asked for that, and sends what waited for it.

@@ -52,7 +52,7 @@ use crate::driver::Driver;
 use crate::history::{HistoryRequests, join_network, serve_history};
 use crate::misconduct::{MisconductStore, verify_misconduct};
 use crate::repair::RepairControl;
-use crate::report::{DriverStatus, publish_reports};
+use crate::report::{DriverStatus, ReportFlag, publish_reports};
 use crate::requests::{DriverRequest, PendingRequests};
 use crate::restore::{RestoredLog, restore_log};
 use crate::vote_delays::VoteDelays;
@@ -75,6 +75,7 @@ struct Validator {
     /// Answers `DriverRequest::VerifyChain`.
     chain_verified: Notify,
     status: watch::Sender<Option<DriverStatus>>,
+    report_flag: ReportFlag,
     misconduct: Mutex<MisconductStore>,
     vote_delays: Mutex<VoteDelays>,
     counters: Counters,
@@ -168,6 +169,7 @@ async fn serve_as_validator(context: NodeContext) -> anyhow::Result<()> {
         requests: PendingRequests::default(),
         chain_verified: Notify::new(),
         status: watch::Sender::default(),
+        report_flag: ReportFlag::default(),
         misconduct: Mutex::new(MisconductStore::open(&config.data_dir, |entry| {
             verify_misconduct(&committee, entry)
         })?),

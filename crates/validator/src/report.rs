@@ -1,41 +1,35 @@
 //! Tells the repair, the HTTP routes and the supervisor of the driver's state.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tokio::sync::watch;
 use wildgate_consensus::{Phase, Replica};
-use wildgate_node::NodeReport;
+use wildgate_node::heap::suspend_trims;
+use wildgate_node::{NodeReport, wait_for_housekeeping};
 use wildgate_types::{ValidatorIndex, View};
 
 use crate::Validator;
 
-/// After a commit, an event or a request, and always for a hostile validator.
-const MIN_REPORT_INTERVAL: Duration = Duration::from_secs(1);
-/// For the counters that change with any message.
-const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(5);
-/// A report that is nearly due goes out with any input, which saves the voting thread a wake-up.
-const REPORT_SLACK: Duration = Duration::from_millis(300);
+/// For the counters that change with any message. A commit, an event or a request is reported at the next tick.
+const MAX_SKIPPED_TICK_COUNT: usize = 4;
 
-/// When the driver wakes the main thread for a report. That thread has no timer of its own.
+/// Whether the driver has news for the next report. Reports share the housekeeping's tick, so they need no wake-up.
 #[derive(Default)]
-pub(crate) struct ReportSchedule {
-    last_time: Duration,
-    pub due_time: Duration,
-}
+pub(crate) struct ReportFlag(AtomicBool);
 
-impl ReportSchedule {
-    pub fn record_change(&mut self) {
-        self.due_time = self.last_time + MIN_REPORT_INTERVAL;
+impl ReportFlag {
+    pub fn record_change(&self) {
+        self.0.store(true, Ordering::Release);
     }
 
-    /// Returns whether a report is due, which then counts as sent.
-    pub fn poll_report(&mut self, now: Duration) -> bool {
-        let is_due = now + REPORT_SLACK >= self.due_time;
-        if is_due {
-            *self = Self { last_time: now, due_time: now + MAX_REPORT_INTERVAL };
+    async fn wait_for_report(&self) {
+        for _ in 0..=MAX_SKIPPED_TICK_COUNT {
+            wait_for_housekeeping().await;
+            if self.0.swap(false, Ordering::Acquire) {
+                break;
+            }
         }
-        is_due
     }
 }
 
@@ -73,6 +67,7 @@ impl DriverStatus {
         let has_new_phase = previous.is_none_or(|old| {
             (old.phase, old.is_fresh, old.is_recovering) != (phase, is_fresh, is_recovering)
         });
+        suspend_trims(leader == validator.index);
         if has_new_phase {
             tracing::info!(height = %validator.chain_index.get_committed_height(), is_fresh, is_recovering, "{phase}");
             validator.chain_index.set_pending(self.describe_pending());
@@ -117,7 +112,10 @@ pub(crate) async fn publish_reports(validator: Arc<Validator>, sender: watch::Se
         if let Some(report) = build_report(&validator) {
             sender.send_replace(report);
         }
-        status.changed().await.expect("`validator` holds the sender");
+        tokio::select! {
+            result = status.changed() => result.expect("`validator` holds the sender"),
+            () = validator.report_flag.wait_for_report() => {}
+        }
     }
 }
 
@@ -125,14 +123,17 @@ pub(crate) async fn publish_reports(validator: Arc<Validator>, sender: watch::Se
 mod tests {
     use super::*;
 
-    #[test]
-    fn only_a_change_brings_the_next_report_forward() {
-        let mut schedule = ReportSchedule::default();
-        assert!(schedule.poll_report(Duration::ZERO));
-        assert!(!schedule.poll_report(2 * MIN_REPORT_INTERVAL));
-        assert!(schedule.poll_report(MAX_REPORT_INTERVAL));
-        schedule.record_change();
-        assert!(!schedule.poll_report(MAX_REPORT_INTERVAL + MIN_REPORT_INTERVAL / 2));
-        assert!(schedule.poll_report(MAX_REPORT_INTERVAL + MIN_REPORT_INTERVAL));
+    #[tokio::test(start_paused = true)]
+    async fn only_a_change_brings_the_next_report_forward() {
+        let flag = ReportFlag::default();
+        wait_for_housekeeping().await;
+        for (has_change, expected_s) in [(false, 5.0), (true, 1.0), (false, 5.0)] {
+            let start_time = tokio::time::Instant::now();
+            if has_change {
+                flag.record_change();
+            }
+            flag.wait_for_report().await;
+            assert_eq!(start_time.elapsed().as_secs_f64().round(), expected_s);
+        }
     }
 }
