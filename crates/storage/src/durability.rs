@@ -6,7 +6,8 @@ use std::path::Path;
 
 /// Makes the content and the size of `file` durable.
 pub fn fsync_file(file: &File) -> io::Result<()> {
-    file.sync_data()?;
+    // Not through libc, each of whose pages costs a vote a miss of the TLB.
+    rustix::io::retry_on_intr(|| rustix::fs::fdatasync(file))?;
     #[cfg(test)]
     crate::crash_tests::observe_fsync(file);
     Ok(())

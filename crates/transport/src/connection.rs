@@ -1,12 +1,14 @@
 //! The socket options of a connection, and the half that reads from it.
 
-use std::io::{self, Read};
+use std::io;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, recv};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use wildgate_types::Message;
@@ -134,7 +136,8 @@ impl Reader {
         buffer: &mut [u8],
         first_message: &mut Option<Message>,
     ) -> Result<ReadCounts, ConnectionError> {
-        match self.socket.as_ref().read(buffer) {
+        // Not through libc, each of whose pages costs a vote a miss of the TLB.
+        match recv(&*self.socket, &mut *buffer, RecvFlags::empty()).map(|(byte_count, _)| byte_count) {
             Ok(0) => Err(ConnectionError::Closed),
             Ok(byte_count) => {
                 self.is_readable = byte_count == buffer.len() || self.is_closing;
@@ -145,11 +148,11 @@ impl Reader {
                 }
                 Ok(ReadCounts { byte_count, chunk_count })
             }
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+            Err(Errno::WOULDBLOCK) => {
                 self.is_readable = false;
                 Ok(ReadCounts::default())
             }
-            Err(error) => Err(error.into()),
+            Err(error) => Err(io::Error::from(error).into()),
         }
     }
 }

@@ -1,12 +1,14 @@
 //! The frames that wait for one peer, and the socket half that writes them.
 
 use std::collections::VecDeque;
-use std::io::{self, Write as _};
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::net::TcpStream;
+use rustix::io::Errno;
+use rustix::net::{SendFlags, send};
 
 use crate::cipher::Cipher;
 use crate::framing::{MAX_CHUNK_PLAINTEXT_BYTES, encrypt_chunk};
@@ -165,15 +167,15 @@ impl Writer {
                     Some(_) => self.unsent = outbox.encrypt_released_frames(&mut self.cipher, now),
                 }
             }
-            match self.socket.as_ref().write(&self.unsent[self.written_count..]) {
+            match send(&*self.socket, &self.unsent[self.written_count..], SendFlags::NOSIGNAL) {
                 Ok(byte_count) if self.written_count + byte_count < self.unsent.len() => {
                     self.written_count += byte_count
                 }
                 Ok(_) => (self.unsent, self.written_count) = (Vec::new(), 0),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                Err(Errno::WOULDBLOCK) => {
                     return Ok(FlushOutcome::SocketFull);
                 }
-                Err(error) => return Err(error),
+                Err(error) => return Err(error.into()),
             }
         }
     }
