@@ -43,11 +43,35 @@ impl RandomStream {
 
     /// A Fisher-Yates shuffle of `0..size`. Memory grows with the elements taken, not with `size`.
     pub fn into_shuffle(mut self, size: u64) -> impl Iterator<Item = u64> {
-        let mut moved = BTreeMap::new();
+        /// The elements below this index are in an array, which is several times faster for a deck of cards.
+        const ARRAY_LENGTH: usize = 64;
+        let (mut first_elements, mut moved) =
+            (std::array::from_fn::<_, ARRAY_LENGTH, _>(|index| index as u64), BTreeMap::new());
         (0..size).map(move |index| {
             let other_index = index + self.sample_up_to(size - 1 - index);
-            let displaced = moved.get(&index).copied().unwrap_or(index);
-            moved.insert(other_index, displaced).unwrap_or(other_index)
+            let displaced =
+                first_elements.get(index as usize).or_else(|| moved.get(&index)).copied().unwrap_or(index);
+            match first_elements.get_mut(other_index as usize) {
+                Some(element) => std::mem::replace(element, displaced),
+                None => moved.insert(other_index, displaced).unwrap_or(other_index),
+            }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shuffle_is_that_of_swaps_in_a_whole_array() {
+        for size in 1..200 {
+            let seed = hash_parts(&[&[size as u8]]);
+            let (mut stream, mut expected) = (RandomStream::new(seed), Vec::from_iter(0..size));
+            for index in 0..size {
+                expected.swap(index as usize, (index + stream.sample_up_to(size - 1 - index)) as usize);
+            }
+            assert!(RandomStream::new(seed).into_shuffle(size).eq(expected), "size={size}");
+        }
     }
 }
