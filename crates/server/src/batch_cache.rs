@@ -138,6 +138,15 @@ impl BatchCache {
         slot
     }
 
+    /// For a batch that no further reader is likely to need. It stays if another one holds it.
+    pub fn release_slot(&self, slot: Arc<BatchSlot>) {
+        let (position, mut state) = (slot.location.positions.start, self.state.lock());
+        drop(slot);
+        if state.entries.get(&position).is_some_and(|entry| !entry.is_held()) {
+            state.entries.remove(&position);
+        }
+    }
+
     /// Whether `load_batch` would wait for other nodes.
     pub fn needs_fetch(&self, slot: &BatchSlot) -> bool {
         !slot.is_loaded() && !self.source.has_batch(slot.location.height, slot.location.batch_index)

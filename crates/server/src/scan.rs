@@ -13,6 +13,9 @@ use crate::scheduler::ReadSize;
 /// Bounds the time for which a scan holds entries back, or holds a permit of the scheduler.
 const MAX_OUTPUT_BATCH_COUNT: usize = 256;
 
+/// A page of draws that starts further from the end of the log is bulk work, such as for all draws of a round: it takes
+/// few bytes from each of many batches. It runs in `LogRegion::Backlog`, and caches only the batches within this distance.
+const DRAW_TAIL_RECORD_COUNT: u64 = 1 << 14;
 /// About what an event adds to its record.
 const ENTRY_OVERHEAD_BYTES: usize = 64;
 
@@ -86,6 +89,8 @@ impl Scan {
                 self.position = self.position.max(end_position);
                 break;
             };
+            let is_transient =
+                !slot.is_loaded() && self.is_draw_backlog(slot.location.positions.end, end_position);
             let batch = match self.format.kind {
                 EntryKind::Record => {
                     let record_count = self.limit - output.entry_count;
@@ -101,8 +106,17 @@ impl Scan {
             if self.append_matches(&reader, editor.as_deref(), &batch, &mut output, max_bytes) {
                 break;
             }
+            if is_transient {
+                reader.cache.release_slot(slot);
+            }
         }
         Ok(self.finish_output(&reader, output)?)
+    }
+
+    /// Whether this is a scan of draws for which `position` is beyond `DRAW_TAIL_RECORD_COUNT`.
+    pub fn is_draw_backlog(&self, position: Position, end_position: Position) -> bool {
+        self.format.kind == EntryKind::Draw
+            && end_position.0.saturating_sub(position.0) > DRAW_TAIL_RECORD_COUNT
     }
 
     pub fn estimate_unfiltered_size(&self, reader: &ReadState) -> ReadSize {

@@ -80,7 +80,9 @@ impl ScanCursor {
     async fn read_chunk(&mut self) -> Result<Chunk, Problem> {
         let Self { reader, scan, subscription, .. } = self;
         let chunk = if scan.filter.is_empty() {
-            reader.update_region(scan.position);
+            if !scan.is_draw_backlog(scan.position, reader.get_end_position()) {
+                reader.update_region(scan.position);
+            }
             let size = scan.estimate_unfiltered_size(reader);
             reader.schedule_batch_read(size, |reader| scan.clone().read_unfiltered(reader)).await?
         } else {

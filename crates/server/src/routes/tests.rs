@@ -81,3 +81,17 @@ async fn wait_for_a_draw_loads_its_batch_once() {
         serde_json::from_slice(&to_bytes(response.into_body(), usize::MAX).await.unwrap()).unwrap();
     assert_eq!((draw.status, log.load_count.load(Ordering::Relaxed)), (DrawStatus::Pending, 1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn page_of_draws_caches_only_the_batches_near_the_end_of_the_log() {
+    for (later_record_count, expected_load_count) in [(10, 2), (20_000, 4)] {
+        let (log, index, _) = create_router();
+        log.append_batch(vec![r#"{"kind":"bet","data":0}"#.to_owned(); later_record_count]);
+        let limits = ReadLimits { max_cached_bytes: 32 << 20, ..ReadLimits::on_current_runtime(1, 32 << 20) };
+        let router = build_read_router(index, log.clone(), limits);
+        for _ in 0..2 {
+            assert_eq!(spawn_read(&router, "/v1/draws").await.unwrap().status(), 200);
+        }
+        assert_eq!(log.load_count.load(Ordering::Relaxed), expected_load_count);
+    }
+}
