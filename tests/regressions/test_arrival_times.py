@@ -44,7 +44,8 @@ def encode_write_request(run, records, is_chunked=False, padding_bytes=0, idempo
     headers = run.build_headers("write_token") | {"Host": "localhost"} | framing
     headers |= {"Idempotency-Key": idempotency_key} if idempotency_key else {}
     head = "POST /v1/records HTTP/1.1\r\n" + format_headers(headers)
-    return (head + "\r\n" + (f"{len(body):x}\r\n{body}\r\n0\r\n\r\n" if is_chunked else body)).encode()
+    # Without its extension, the chunk would bypass hyper, as a small body with a length does.
+    return (head + "\r\n" + (f"{len(body):x};a\r\n{body}\r\n0\r\n\r\n" if is_chunked else body)).encode()
 
 
 def read_receipts(connection, receipt_count):

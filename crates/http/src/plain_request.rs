@@ -1,4 +1,4 @@
-//! Decodes a small `POST` with a `Content-Length`, or a `GET` that apps poll, and encodes its response, without a connection's state.
+//! Decodes a small `POST`, or a `GET` that apps poll, and encodes its response, without a connection's state.
 //!
 //! It accepts only a form whose framing is unambiguous. hyper gets every other request, and so reports all errors.
 
@@ -13,6 +13,7 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, Request, Uri, header};
 use axum::response::Response;
 
 use crate::connection::MAX_CONNECTION_BUFFER_BYTES;
+use crate::waiting_writes::{ChunkMetadata, decode_chunks};
 
 /// Thousands of these reads may wait at once, and their responses are usually small.
 const POLLED_PATH_PREFIXES: [&str; 2] = ["/v1/draws/", "/v1/status"];
@@ -58,6 +59,11 @@ fn decode_request(input: &Bytes, path: &str) -> (PlainRequest, usize) {
     else {
         return (PlainRequest::Other, 0);
     };
+    if input.len() <= MAX_CONNECTION_BUFFER_BYTES
+        && let Some((body, remainder)) = decode_chunked_write(&head, &input[head_bytes..], path)
+    {
+        return complete_request(&head, input, body.into(), input.len() - remainder.len());
+    }
     let byte_count = measure_body(&head, path).and_then(|body_bytes| body_bytes.checked_add(head_bytes));
     let Some(byte_count) = byte_count.filter(|&count| count <= MAX_CONNECTION_BUFFER_BYTES) else {
         return (PlainRequest::Other, 0);
@@ -69,7 +75,16 @@ fn decode_request(input: &Bytes, path: &str) -> (PlainRequest, usize) {
     if is_polled_read(&head) && input.len() > byte_count {
         return (PlainRequest::Other, 0);
     }
-    match build_request(&head, input.slice(head_bytes..byte_count), |part| input.slice_ref(part)) {
+    complete_request(&head, input, input.slice(head_bytes..byte_count), byte_count)
+}
+
+fn complete_request(
+    head: &httparse::Request<'_, '_>,
+    input: &Bytes,
+    body: Bytes,
+    byte_count: usize,
+) -> (PlainRequest, usize) {
+    match build_request(head, body, |part| input.slice_ref(part)) {
         Some(request) => (PlainRequest::Complete(Box::new(request)), byte_count),
         None => (PlainRequest::Other, 0),
     }
@@ -102,23 +117,41 @@ pub(crate) fn read_body_length(head: &httparse::Request<'_, '_>) -> Option<usize
     body_bytes.or(Some(0))
 }
 
-/// The size of the body, if the request is plain.
+fn list_values<'a>(head: &'a httparse::Request<'_, '_>, name: HeaderName) -> impl Iterator<Item = &'a [u8]> {
+    head.headers
+        .iter()
+        .filter(move |field| field.name.eq_ignore_ascii_case(name.as_str()))
+        .map(|field| field.value)
+}
+
+/// Whether the request is one exchange that leaves its connection as it is.
+fn is_simple_exchange(head: &httparse::Request<'_, '_>) -> bool {
+    head.version == Some(1)
+        && list_values(head, header::EXPECT).chain(list_values(head, header::UPGRADE)).next().is_none()
+        && list_values(head, header::CONNECTION).all(is_keep_alive)
+}
+
+/// The size of the body, if the request is plain and is not chunked.
 fn measure_body(head: &httparse::Request<'_, '_>, path: &str) -> Option<usize> {
-    let mut has_length = false;
-    for httparse::Header { name, value } in head.headers.iter() {
-        let is_named = |expected: HeaderName| name.eq_ignore_ascii_case(expected.as_str());
-        has_length |= is_named(header::CONTENT_LENGTH);
-        if is_named(header::EXPECT)
-            || is_named(header::UPGRADE)
-            || (is_named(header::CONNECTION) && !is_keep_alive(value))
-        {
-            return None;
-        }
-    }
     let is_plain = |&body_bytes: &usize| {
-        (has_length && is_write(head, path)) || (body_bytes == 0 && is_polled_read(head))
+        (is_write(head, path) && list_values(head, header::CONTENT_LENGTH).next().is_some())
+            || (body_bytes == 0 && is_polled_read(head))
     };
-    read_body_length(head).filter(is_plain).filter(|_| head.version == Some(1))
+    read_body_length(head).filter(is_plain).filter(|_| is_simple_exchange(head))
+}
+
+/// The body at the start of `input` and the bytes after it, if the request is a write whose chunks have all arrived, without
+/// extensions or trailers.
+fn decode_chunked_write<'a>(
+    head: &httparse::Request<'_, '_>,
+    input: &'a [u8],
+    path: &str,
+) -> Option<(Vec<u8>, &'a [u8])> {
+    let is_plain = list_values(head, header::TRANSFER_ENCODING).eq([b"chunked"])
+        && list_values(head, header::CONTENT_LENGTH).next().is_none()
+        && is_write(head, path)
+        && is_simple_exchange(head);
+    is_plain.then(|| decode_chunks(input, ChunkMetadata::Refused))?
 }
 
 pub(crate) fn build_request(
@@ -174,4 +207,42 @@ pub(crate) fn encode_response(mut response: Response) -> Option<Vec<u8>> {
         append_parts(&[date.as_bytes(), b"\r\n", &body]);
     });
     Some(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    /// The body and the unconsumed input, if the request is plain.
+    fn decode_post(headers: &str, chunks: &str) -> Option<(Bytes, Vec<u8>)> {
+        let mut input =
+            format!("POST /write HTTP/1.1\r\nTransfer-Encoding: chunked\r\n{headers}\r\n{chunks}")
+                .into_bytes();
+        let PlainRequest::Complete(request) = parse_plain_request(&mut input, "/write") else { return None };
+        Some((axum::body::to_bytes(request.into_body(), usize::MAX).now_or_never()?.ok()?, input))
+    }
+
+    #[test]
+    fn chunked_write_is_plain_only_if_it_is_complete_and_unambiguous() {
+        const CHUNKS: &str = "A\r\n0123456789\r\n1\r\nx\r\n0\r\n\r\n";
+        assert_eq!(decode_post("", &format!("{CHUNKS}GET")), Some(("0123456789x".into(), b"GET".into())));
+        assert!((0..CHUNKS.len()).all(|length| decode_post("", &CHUNKS[..length]).is_none()));
+        for headers in
+            ["Content-Length: 1", "Transfer-Encoding: chunked", "Connection: close", "Expect: 100-continue"]
+        {
+            assert_eq!(decode_post(&format!("{headers}\r\n"), CHUNKS), None, "headers={headers}");
+        }
+        for chunks in [
+            "1;a\r\nx\r\n0\r\n\r\n",
+            "0\r\nA: 1\r\n\r\n",
+            "+0\r\n\r\n",
+            "\r\n\r\n",
+            "1\r\nxy\r\n0\r\n\r\n",
+            "10000000000000000\r\n\r\n",
+        ] {
+            assert_eq!(decode_post("", chunks), None, "chunks={chunks:?}");
+        }
+    }
 }

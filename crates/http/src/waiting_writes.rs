@@ -17,21 +17,33 @@ const MAX_HEADER_COUNT: usize = 100;
 #[derive(Clone, Copy)]
 pub struct WaitingRequest;
 
+/// A chunk's extensions, and the trailers. Parsers disagree on their syntax.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ChunkMetadata {
+    Skipped,
+    Refused,
+}
+
 /// Returns the content of the chunked body at the start of `input`, and the bytes after its trailers.
-fn decode_chunks(mut input: &[u8]) -> Option<(Vec<u8>, &[u8])> {
+pub(crate) fn decode_chunks(mut input: &[u8], metadata: ChunkMetadata) -> Option<(Vec<u8>, &[u8])> {
     let mut body = Vec::new();
     loop {
         let httparse::Status::Complete((line_bytes, chunk_bytes)) = httparse::parse_chunk_size(input).ok()?
         else {
             return None;
         };
-        input = &input[line_bytes..];
+        let size_text = input.split_off(..line_bytes)?.strip_suffix(b"\r\n")?;
+        let is_bare_size = !size_text.is_empty() && size_text.iter().all(u8::is_ascii_hexdigit);
+        (is_bare_size || metadata == ChunkMetadata::Skipped).then_some(())?;
         if chunk_bytes == 0 {
             break;
         }
         let (chunk, remainder) = input.split_at_checked(chunk_bytes.try_into().ok()?)?;
         body.extend_from_slice(chunk);
         input = remainder.strip_prefix(b"\r\n")?;
+    }
+    if metadata == ChunkMetadata::Refused {
+        return Some((body, input.strip_prefix(b"\r\n")?));
     }
     match httparse::parse_headers(input, &mut [httparse::EMPTY_HEADER; MAX_HEADER_COUNT]).ok()? {
         httparse::Status::Complete((trailer_bytes, _)) => Some((body, &input[trailer_bytes..])),
@@ -46,7 +58,9 @@ fn split_body<'a>(head: &httparse::Request<'_, '_>, input: &'a [u8]) -> Option<(
             && field.value.eq_ignore_ascii_case(b"chunked")
     };
     match head.headers.iter().any(is_chunked) {
-        true => decode_chunks(input).map(|(body, remainder)| (body.into(), remainder)),
+        true => {
+            decode_chunks(input, ChunkMetadata::Skipped).map(|(body, remainder)| (body.into(), remainder))
+        }
         false => {
             input.split_at_checked(read_body_length(head)?).map(|(body, remainder)| (body.into(), remainder))
         }
@@ -93,6 +107,9 @@ mod tests {
 
     #[test]
     fn chunked_body_is_decoded_only_if_it_is_complete_and_valid() {
+        fn decode_chunks(input: &[u8]) -> Option<(Vec<u8>, &[u8])> {
+            super::decode_chunks(input, ChunkMetadata::Skipped)
+        }
         for input in ["2\r\nab\r\n1\r\nc\r\n0\r\n\r\n", "3;name=value\r\nabc\r\n0\r\nTrailer: 1\r\n\r\n"] {
             assert_eq!(decode_chunks(format!("{input}GET").as_bytes()), Some((b"abc".to_vec(), &b"GET"[..])));
             assert!((0..input.len()).all(|length| decode_chunks(&input.as_bytes()[..length]).is_none()));
