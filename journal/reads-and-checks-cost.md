@@ -16,6 +16,9 @@ A Node.js program with its own HTTP code sent 1,500 requests a second on pooled 
 | Chunked bodies | 261 | hyper |
 | 200 lookups a second and 3 streams on validators | 285, and 200 more in the validators | Excerpts, and verifying each batch three times |
 
+These were handled in proportion: requests of 150 records (82), bursts of 3.7 times the rate, 500 polls of the status a second, pages of a key's newest records, and a reader that polls pages of draws.
+With three keys, the checker compares each of the first 8,192 draws with the pending ones of its key, which takes about 0.4 s of CPU time once.
+
 ## Each change
 
 | Change | By itself | Kept |
@@ -28,6 +31,12 @@ A Node.js program with its own HTTP code sent 1,500 requests a second on pooled 
 | A draw is read from the end of its record, and the trace parses a response only if it has a pending draw | The tail's thread with 700 waits a second: 32 to 29 | Yes |
 | A read that waits for a draw keeps no space for its loads or for faults | The gateway's peak with about 6,000 waits: 161 to 144 MiB | Yes |
 | A page's buffer is reserved once, and an event's id is written without `fmt` | Nothing measurable: 66 to 68 in the validators' main threads. `realloc` had 5 in a profile. | Yes, at 8 lines |
+| A chunked write that has arrived whole bypasses hyper | The HTTP thread with such a client: 110 to 87 | Yes |
+| A page of old draws releases each batch that it has passed | `bench --readers` for 55 s on 2 cores: the gateway after the beacon's outage from 72 to 49 MiB, and the network's peak from 293 to 268. The builds also differ in the validators. | Yes |
+| Such a page runs at the priority of the backlog | It took 40 ms in one piece every 3 s, at 23 times a voter's weight. At 40,000 records/s the p99 was 251, 199, 197 ms before and 252, 198, 195 after, and the core 40% idle, so no gain is shown. | Yes, for a full core |
+| A shuffle of up to 64 elements uses an array, not a B-tree | The backlog's thread, serving 5,000 draws a second of which half have 52 cards: 21 to 19 | Yes |
+| The checker finds a draw by a bitmap of positions, not by a binary search | The supervisor: 29 to 27, and 68 to 57 over the first 12 s with three keys | Yes |
+| zstd with a step of 3 bytes (`targetLength` 2) and compressed literals | 1.95 to 1.73 ns per byte, which is about 2, for 1.3 to 2.4% more bytes on every validator. A minimum match of 7 and smaller tables changed nothing. | No |
 | A thread cache of 500 chunks in glibc; huge pages for the heap | The HTTP thread had 77 to 78 in all six runs | No |
 
 ## The pause after a slow page of the trace

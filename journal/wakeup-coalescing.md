@@ -34,5 +34,9 @@ The period is a tenth of the block interval, and at most 5 ms. It counts from th
 | One core, the independent client: the HTTP thread; the same with streams, lookups and waits for draws | 0.124; 0.147 | 0.083; 0.115 |
 | One core, `bench --workload game` on `healthy`: all cores; the gateway's; p50 | 0.46, 0.47; 0.168, 0.181; 162, 163 | 0.40, 0.44; 0.147, 0.158; 161, 170 |
 | 4 cores, the same | 0.90, 0.97; 0.213, 0.238; 41, 43 | 0.89, 0.81; 0.208, 0.192; 42, 42 |
+| One core of a quiet machine, with the data in memory and `healthy`: the HTTP thread; the validators; p50; p99 | 0.095, 0.093; 0.174, 0.169; 137, 136; 178, 178 | 0.068, 0.067; 0.174, 0.169; 140, 138; 183, 181 |
 
-The price is in the median of a read from a gateway that takes over 400 writes a second on one core: 3 ms for a status and 4 ms for a lookup, where it was under 1 ms. Their p99 is 30 to 50 ms either way.
+The last row includes [other changes](reads-and-checks-cost.md) worth 0.003 cores. With warm caches and a core that is two thirds idle, the validators gain nothing, and a write pays 3 to 5 ms.
+A sleep of 8 ms cost 12 ms there and saved no more, hence the limit of 5. The change is for a busy core, where every round waits for the gateway's share.
+
+The price is also in the median of a read from a gateway that takes over 400 writes a second on one core: 3 ms for a status and 4 ms for a lookup, where it was under 1 ms. Their p99 is 30 to 50 ms either way.
