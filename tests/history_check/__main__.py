@@ -31,6 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--relays", action="store_true", help="a new network has relays, which hostile ones attack")
     parser.add_argument("--retain", type=int, metavar="MIB", help="with --retry-window: remove only to keep this size")
     parser.add_argument("--gateways", type=int, default=2, help="of a new network (default: 2)")
+    parser.add_argument("--epoch-length", type=int, help="of a new network (default: 32 for an odd seed, else 8)")
     parser.add_argument("--combined", action="store_true", help="fail validators and gateways at the same time")
     parser.add_argument("--machines", type=int, help="fail whole machines, of which a new network has this many")
     parser.add_argument("--power-loss", action="store_true", help="a SIGKILL of all processes loses unsynced writes")
@@ -61,6 +62,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             arguments.gateways,
             arguments.snapshots,
             arguments.retain,
+            arguments.epoch_length,
         )
         network = Network(arguments.binary, arguments.attach or output_directory / "network", arguments.cores)
         with contextlib.ExitStack() as stack:

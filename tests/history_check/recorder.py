@@ -55,6 +55,8 @@ class Workload:
     """How many of the snapshots that are taken throughout are restored. With 0, none is taken."""
     retain_mib: int | None = None
     """With `retry_window_s`: the size of a new network, which then removes only as much as this size requires."""
+    epoch_length: int | None = None
+    """By default it follows from the seed."""
 
 
 def record_new_network(
@@ -63,7 +65,7 @@ def record_new_network(
     output_directory.mkdir(parents=True, exist_ok=True)
     scenario_path = output_directory / "scenario.toml"
     # Short epochs put many leaders in one run; long ones leave more certificates deferred.
-    epoch_length = 32 if workload.seed % 2 else 8
+    epoch_length = workload.epoch_length or (32 if workload.seed % 2 else 8)
     retain_mib = workload.retain_mib or 16 + 4 * validator_count
     retention = f'retain = "{retain_mib}MiB"\nretry_window = "{workload.retry_window_s}s"\n'
     scenario_path.write_text(

@@ -13,7 +13,8 @@ from pathlib import Path
 # By name: the core count and the options. The longest runs come first.
 PROFILES = {
     "full_size": (4, "--fault-seconds 2"),
-    "learners": (4, "--combined --hostile 20 --rate 5000 --beacon-mode on_demand --power-loss"),
+    # Only a long epoch has validators that are not asked for their votes.
+    "learners": (4, "--combined --hostile 10 --rate 5000 --epoch-length 64 --beacon-mode on_demand --power-loss"),
     "relays": (3, "--combined --validators 49 --hostile 12 --rate 2000 --relays --snapshots 1"),
     "machines": (2, "--machines 5 --validators 20 --hostile 2 --rate 1000 --snapshots 2"),
     "machines_with_relays": (
