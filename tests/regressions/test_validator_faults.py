@@ -288,6 +288,22 @@ def test_status_wait_ignores_lag_beside_other_partition(start_network):
         assert network.call_node("/v1/status", role="validators", index=5).body["record_count"] == record_count
 
 
+@pytest.mark.needs("root", "strace")
+def test_status_wait_ignores_receipt_that_the_gateway_has_not_reported(tmp_path, network):
+    """Each message from the gateway to its supervisor leaves 1 s late, and the messages to validator 3 take 100 ms."""
+    pid = network.get_pid()
+    command = ["strace", "-qq", "-o", tmp_path / "strace.log", "-p", pid, "-P", Path(f"/proc/{pid}/fd/0").readlink()]
+    fault_id = network.inject_fault("partition", validators=[3])
+    network.inject_fault("delay", validators=[0, 1, 2], delay="100ms")
+    with start_process(*command, "-e", "inject=sendto,write:delay_enter=1s") as tracer:
+        is_attached = wait_until(lambda: f"TracerPid:\t{tracer.pid}\n" in Path(f"/proc/{pid}/status").read_text(), 10)
+        require_setup(is_attached, "strace did not attach")
+        network.save_records()
+        network.end_fault(fault_id)
+        network.assert_command("status", "--wait", "60s")
+        assert network.call_node("/v1/status", role="validators", index=3).body["record_count"] == 1
+
+
 @pytest.mark.needs("root")
 def test_pause_returns_before_stop(network):
     """A tracer holds the first SIGSTOP in the main thread, as a busy core does that does not schedule that thread."""

@@ -35,6 +35,11 @@ const STORE_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_LOGGED_FAULT_COUNT: usize = 4_000;
 
 impl LocalNode {
+    /// Whether it is under a fault that lets it lag, or has not yet had the heal number `heal_count`.
+    fn may_be_behind(&self, heal_count: u64) -> bool {
+        self.can_lag || self.handle.directive.borrow().heal_count != heal_count
+    }
+
     /// A validator whose faults end, or that is healed, must catch up to `confirmed_height`, and any other to `min_height`.
     fn compute_catch_up_height(
         &self,
@@ -43,13 +48,12 @@ impl LocalNode {
         confirmed_height: Height,
         min_height: Height,
     ) -> Height {
-        let previous = self.handle.directive.borrow();
         if effects.can_lag {
             Height(0)
-        } else if self.can_lag || previous.heal_count != heal_count {
+        } else if self.may_be_behind(heal_count) {
             confirmed_height
         } else {
-            previous.faults.catch_up_height.max(min_height)
+            self.handle.directive.borrow().faults.catch_up_height.max(min_height)
         }
     }
 
@@ -253,7 +257,12 @@ impl Supervisor {
         let settings = self.get_settings();
         state.update_fault_log();
         state.update_request_counts();
-        let (records, confirmed_height) = (state.list_active_faults(), state.get_confirmed_height());
+        let records = state.list_active_faults();
+        let confirmed_height =
+            match state.nodes.values().any(|node| node.may_be_behind(state.plan.heal_count)) {
+                true => self.read_confirmed_height(state),
+                false => state.get_confirmed_height(),
+            };
         let may_start = state.replica.has_plan()
             && state.history.is_replacement.is_some()
             && !state.history.awaits_confirmations

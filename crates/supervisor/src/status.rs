@@ -6,7 +6,7 @@ use wildgate_control::state::{NetworkState, NodeState, ProcessState};
 use wildgate_directory::receipt_file::read_receipt_height;
 use wildgate_directory::role::Role;
 use wildgate_scenario::fault::{FaultRecord, FaultType};
-use wildgate_types::Peer;
+use wildgate_types::{Height, Peer};
 
 use crate::node::NodeStatus;
 use crate::{State, Supervisor};
@@ -140,16 +140,20 @@ impl Supervisor {
         }
     }
 
-    /// Like `get_network_state`, with a height that is at least that of each receipt of this machine's gateways. Nodes
-    /// report their heights up to a second late, whereas a gateway writes its file before the receipts.
-    pub(crate) fn read_network_state(&self) -> NetworkState {
-        let mut network = self.get_network_state();
-        let state = self.state.lock();
-        // A file that cannot be read must not hide the state of the nodes.
+    /// At least the height of each receipt of this machine's gateways. A gateway writes its file before the receipts,
+    /// and tells the supervisor only after them.
+    pub(crate) fn read_confirmed_height(&self, state: &State) -> Height {
+        // A file that cannot be read must not hide the state of the nodes, or stop a directive.
         let receipt_height =
             read_receipt_height(&self.environment.data_dir, state.nodes.keys().copied()).unwrap_or_default();
+        state.get_confirmed_height().max(receipt_height)
+    }
+
+    /// Like `get_network_state`, with at least `read_confirmed_height`. Nodes report their heights up to a second late.
+    pub(crate) fn read_network_state(&self) -> NetworkState {
+        let mut network = self.get_network_state();
         network.committed_height =
-            network.committed_height.max(state.get_confirmed_height()).max(receipt_height);
+            network.committed_height.max(self.read_confirmed_height(&self.state.lock()));
         network
     }
 

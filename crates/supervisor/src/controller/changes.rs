@@ -217,7 +217,7 @@ impl Supervisor {
             let state = &mut *self.state.lock();
             // Without a quorum, no running validator may have the last commit.
             if running_count >= self.get_settings().get_quorum() {
-                state.links.catch_up_height = state.get_confirmed_height();
+                state.links.catch_up_height = self.read_confirmed_height(state);
             }
             CommittedChange {
                 version: state.get_committed_version(),
