@@ -8,16 +8,21 @@ import selectors
 import socket
 import time
 
-from harness.conditions import repeat_in_background, wait_until
+from harness.conditions import map_concurrently, repeat_in_background, wait_until
 from harness.connections import build_write_head, parse_address, read_message
 from harness.records import build_bet
 
 
-def test_backlog_is_limited_by_the_commit_rate(network):
+def test_backlog_is_limited_by_the_commit_rate(start_network):
     """64 clients keep at most 64 MB queued, of which the validators commit 8 MiB in 0.6 s."""
+    network = start_network("epoch_length = 1000")
     saved_receipt = network.save_records(key="saved")
     fault_id = network.inject_fault("delay", validators="all", delay="300ms")
     data, indexes, responses = base64.b85encode(os.urandom(800_000)).decode(), itertools.count(), {}
+    # The new delay may fail a view. The delivery window then reopens with commits 1.2 s apart, whose backlog is exempt
+    # like that of an outage. These writes reopen it, and are too few for an overload.
+    map_concurrently(network.save_values, [[data] * 2] * 10)
+    earlier_count = network.get_status()["record_count"]
 
     def write_record():
         key = str(next(indexes))
@@ -33,7 +38,8 @@ def test_backlog_is_limited_by_the_commit_rate(network):
     assert any("wait for their commit" in detail for detail in refusals), refusals
     assert {response.status for response in responses.values()} == {200, 429}
     saved_count = len(responses) - len(refusals)
-    assert network.save_records([build_bet(data)])["first_position"] == 1 + saved_count, "a refused write was saved"
+    position = network.save_records([build_bet(data)])["first_position"]
+    assert position == earlier_count + saved_count, "a refused write was saved"
 
 
 def test_requests_that_wait_for_the_parser_are_refused(stack, start_network):
