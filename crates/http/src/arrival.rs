@@ -336,6 +336,23 @@ mod tests {
     }
 
     #[test]
+    fn large_input_without_a_suspension_is_as_old_as_the_full_buffer() {
+        let (mut times, (socket, _client)) = (InputTimes::default(), UnixStream::pair().unwrap());
+        let start_time = Instant::now();
+        times.record_read(&socket, MIN_RECEIVE_WINDOW_BYTES, MIN_RECEIVE_WINDOW_BYTES);
+        times.record_full_buffer();
+        let full_time = Instant::now();
+        times.record_read_at(
+            &socket,
+            MIN_RECEIVE_WINDOW_BYTES,
+            usize::MAX,
+            full_time + Duration::from_secs(1),
+        );
+        assert_eq!(times.chunks.len(), 2);
+        assert!(times.chunks.iter().all(|chunk| (start_time..=full_time).contains(&chunk.earliest_arrival)));
+    }
+
+    #[test]
     fn repeated_suspensions_do_not_extend_a_recovery() {
         let mut now = Instant::now();
         let mut heartbeat = Heartbeat::new(now);
