@@ -1,7 +1,10 @@
 //! SHA-256 of up to 16 messages at once, such as shards, records or the nodes of a tree's level.
 //!
 //! The SHA instructions wait for each round's result. With AVX-512, each message has a lane of the vectors instead.
-//! See `journal/gateway-one-core.md`.
+//! Without it, the rounds of two messages alternate. See `journal/gateway-one-core.md`.
+
+#[cfg(target_arch = "x86_64")]
+mod pairs;
 
 use std::array::from_fn;
 use std::cmp::Reverse;
@@ -14,6 +17,18 @@ const BLOCK_BYTES: usize = 64;
 const MAX_PADDED_MESSAGE_BYTES: usize = 8 << 10;
 const INITIAL_STATE: [u32; 8] =
     [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19];
+#[cfg(target_arch = "x86_64")]
+#[rustfmt::skip]
+const ROUND_CONSTANTS: [u32; 64] = [
+    0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5,
+    0xd807aa98, 0x12835b01, 0x243185be, 0x550c7dc3, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174,
+    0xe49b69c1, 0xefbe4786, 0x0fc19dc6, 0x240ca1cc, 0x2de92c6f, 0x4a7484aa, 0x5cb0a9dc, 0x76f988da,
+    0x983e5152, 0xa831c66d, 0xb00327c8, 0xbf597fc7, 0xc6e00bf3, 0xd5a79147, 0x06ca6351, 0x14292967,
+    0x27b70a85, 0x2e1b2138, 0x4d2c6dfc, 0x53380d13, 0x650a7354, 0x766a0abb, 0x81c2c92e, 0x92722c85,
+    0xa2bfe8a1, 0xa81a664b, 0xc24b8b70, 0xc76c51a3, 0xd192e819, 0xd6990624, 0xf40e3585, 0x106aa070,
+    0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3,
+    0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
+];
 
 /// By word, and then by lane.
 type LaneStates = [[u32; LANE_COUNT]; 8];
@@ -108,7 +123,7 @@ pub fn hash_uneven_messages(prefix: u8, messages: &[&[u8]]) -> Vec<Digest> {
         }
         let stride = count_blocks(group[0]);
         blocks.clear();
-        blocks.resize(LANE_COUNT * stride, [0; BLOCK_BYTES]);
+        blocks.resize(group.len() * stride, [0; BLOCK_BYTES]);
         for (lane_blocks, &index) in blocks.chunks_mut(stride).zip(group) {
             pad_message(prefix, messages[index], lane_blocks[..count_blocks(index)].as_flattened_mut());
         }
@@ -118,7 +133,7 @@ pub fn hash_uneven_messages(prefix: u8, messages: &[&[u8]]) -> Vec<Digest> {
             if start < end {
                 compress_blocks(
                     &mut states,
-                    from_fn(|lane| &blocks[lane * stride..][start..end]),
+                    from_fn(|lane| &blocks[lane.min(last_lane) * stride..][start..end]),
                     last_lane + 1,
                 );
             }
@@ -138,7 +153,7 @@ fn pad_message(prefix: u8, message: &[u8], output: &mut [u8]) {
 
 #[cfg(target_arch = "x86_64")]
 fn are_lanes_faster(message_count: usize) -> bool {
-    message_count >= avx512::MIN_MESSAGE_COUNT && is_x86_feature_detected!("avx512bw")
+    avx512::is_fastest(message_count) || (message_count >= 2 && pairs::is_supported())
 }
 
 #[cfg(not(target_arch = "x86_64"))]
@@ -153,12 +168,22 @@ fn compress_blocks(
     message_count: usize,
 ) {
     #[cfg(target_arch = "x86_64")]
-    if are_lanes_faster(message_count) {
+    if avx512::is_fastest(message_count) {
         // SAFETY: the function requires only AVX-512BW, which the condition has detected.
         #[allow(unsafe_code)]
         return unsafe { avx512::compress_blocks(states, blocks) };
     }
-    for (lane, blocks) in blocks[..message_count].iter().enumerate() {
+    let mut lanes = 0..message_count;
+    #[cfg(target_arch = "x86_64")]
+    while lanes.len() >= 2 && pairs::is_supported() {
+        // SAFETY: the function requires only what the condition has detected.
+        #[allow(unsafe_code)]
+        unsafe {
+            pairs::compress_blocks(states, lanes.start, [blocks[lanes.start], blocks[lanes.start + 1]]);
+        }
+        lanes.start += 2;
+    }
+    for (lane, blocks) in lanes.by_ref().map(|lane| (lane, blocks[lane])) {
         let mut state = from_fn(|word| states[word][lane]);
         blocks.iter().for_each(|block| sha2::compress256(&mut state, std::slice::from_ref(block.into())));
         states.iter_mut().zip(state).for_each(|(words, word)| words[lane] = word);
@@ -175,25 +200,18 @@ mod avx512 {
 
     use bytemuck::cast;
 
-    use super::{BLOCK_BYTES, LANE_COUNT, LaneStates};
+    use super::{BLOCK_BYTES, LANE_COUNT, LaneStates, ROUND_CONSTANTS};
 
     /// The SHA instructions are as fast for fewer messages.
-    pub const MIN_MESSAGE_COUNT: usize = 8;
+    const MIN_MESSAGE_COUNT: usize = 8;
     /// The truth tables for `combine`.
     const XOR: i32 = 0x96;
     const CHOICE: i32 = 0xca;
     const MAJORITY: i32 = 0xe8;
-    #[rustfmt::skip]
-    const ROUND_CONSTANTS: [u32; 64] = [
-        0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5,
-        0xd807aa98, 0x12835b01, 0x243185be, 0x550c7dc3, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174,
-        0xe49b69c1, 0xefbe4786, 0x0fc19dc6, 0x240ca1cc, 0x2de92c6f, 0x4a7484aa, 0x5cb0a9dc, 0x76f988da,
-        0x983e5152, 0xa831c66d, 0xb00327c8, 0xbf597fc7, 0xc6e00bf3, 0xd5a79147, 0x06ca6351, 0x14292967,
-        0x27b70a85, 0x2e1b2138, 0x4d2c6dfc, 0x53380d13, 0x650a7354, 0x766a0abb, 0x81c2c92e, 0x92722c85,
-        0xa2bfe8a1, 0xa81a664b, 0xc24b8b70, 0xc76c51a3, 0xd192e819, 0xd6990624, 0xf40e3585, 0x106aa070,
-        0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3,
-        0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
-    ];
+
+    pub fn is_fastest(message_count: usize) -> bool {
+        message_count >= MIN_MESSAGE_COUNT && is_x86_feature_detected!("avx512bw")
+    }
 
     /// The big-endian words of block `index`, each with one lane per message.
     #[target_feature(enable = "avx512bw")]
