@@ -27,6 +27,7 @@ With three keys, the checker compares each of the first 8,192 draws with the pen
 | Indexing prefixes up to a separator in the label table instead | Not built: keys such as `table-7-` would still search the text | No |
 | The checker looks a record up only under the shapes of filters that are in use | The supervisor with those streams: 39 to 33 | Yes |
 | SHA-256 of records in 16 lanes, sorted by length | Hashing in the HTTP thread: 7 to 3. Verifying batches for three followers: 53 to 45, with the next row | Yes |
+| Without AVX-512, the SHA instructions alternate between two messages | In a loop with AVX-512 switched off: a record from 330 to 251 ns, a tree's node from 131 to 92, and a shard of 7 kB from 5,270 to 3,930. It was not timed on the EPYC, which has no AVX-512 and spends 19 on SHA-256. | Yes |
 | The scanner notes whether a name has an escape, and does not scan it again | About 2 in the HTTP thread, from the profile | Yes |
 | A draw is read from the end of its record, and the trace parses a response only if it has a pending draw | The tail's thread with 700 waits a second: 32 to 29 | Yes |
 | A read that waits for a draw keeps no space for its loads or for faults | The gateway's peak with about 6,000 waits: 161 to 144 MiB | Yes |
@@ -43,3 +44,30 @@ With three keys, the checker compares each of the first 8,192 draws with the pen
 
 The coordinator slept for seven times a slow page's transfer before it used that page, which could be 70 s. The page is now used at once, and the next request waits for at most 20 s.
 `test_backlog_never_drains_slow_uplink[drains]` took 143 s, as [before](round-timeout.md).
+
+## Result
+
+`bench --workload game --scenario scenarios/game.toml --readers` on 4 cores with the data in memory, one profile of each build. The validators changed too.
+
+| Threads | Before | After |
+|---|---|---|
+| HTTP | 123 | 101 |
+| Sealing | 43 | 39 |
+| The gateway's client | 69 | 65 |
+| Excerpts and copies for validators, with their sending | 70 | 62 |
+| Reads of draws | 18 | 15 |
+| The supervisor and the checker | 40 | 34 |
+| The operators | 14 | 12 |
+| The validators' main and blocking threads, which serve readers | 247 | 195 |
+
+On one quiet core, the gateway fell from 134 to 108 under the independent client, against a [floor](gateway-one-core.md#the-floor) of 90.
+
+## What stands in the way
+
+- **The write path is flat.** With requests of 150 records the HTTP thread takes 41, so 1,500 requests cost 28 more, of which half are the kernel's. No function but zstd's search for matches has over 6.
+- **The checker misses 0.06 cores at 50,000 single writes a second.** At 35,000 the supervisor took 0.085, which is 2.4 µs per request. Cache misses in the tables of open requests and writes, the allocator, page faults and
+  the store's writes, copies, and decoding have 11 to 20% each. So no one change gets near the goal, and none was made for that load.
+- **The supervisor's main thread takes 9 to 19 at the normal priority:** half of it for 100 reports and 100 checks of a directory each second, and a quarter for computing all directives once a second.
+- **A lookup on a validator costs the gateway 0.2 ms.** It reads and checks the whole payload, and decompresses a frame of 69 kB for one record.
+- **A read that waits for a draw still takes about 10 kB** with its connection, so a wait for each of 5,000 draws a second would exceed 300 MiB in an outage of the beacon. Pages of draws do not.
+- **A new connection for each write** costs 85 more at 1,500 a second.
