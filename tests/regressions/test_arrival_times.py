@@ -358,7 +358,10 @@ def test_old_burst_hides_late_bet(run):
     run.inject_fault("beacon_stall")
     event = {"kind": "chat", "data": {}}
     with open_connection(run.get_url()) as connection:
-        connection.send(4 * encode_write_request(run, [event], padding_bytes=12_000))
+        # The burst fills the connection's buffer only if its first write has to wait for its receipt.
+        with pause_nodes(run, "validators", range(4)):
+            connection.send(4 * encode_write_request(run, [event], padding_bytes=12_000))
+            run.wait_for_events("gap_start", cause="unread_bytes")
         requests = []
         with connection.sock.makefile("rb") as stream:
 
