@@ -19,8 +19,9 @@ const SHORT_TIMEOUT_FACTOR: f64 = 2.5;
 /// The windows of such previews take at most 1 / `TIMEOUT_FACTOR` of the time, and run ahead of that by this many
 /// windows of one entry.
 const SHORT_BURST_WINDOW_COUNT: u32 = 2;
-/// In check windows: the spread without a measurement. It lets the draws of a 30 s outage resolve within 5 s.
-const INITIAL_SPREAD_FACTOR: f64 = 0.75;
+/// In check windows: the spread without a measurement. It lets the draws of a 30 s outage resolve within 5 s. With a shorter
+/// one, a busy core starts more checks than it finishes, and the voting threads repeat them.
+const INITIAL_SPREAD_FACTOR: f64 = 1.3;
 /// The same for a full preview, whose successors will be measured.
 const INITIAL_FULL_SPREAD_FACTOR: f64 = 1.5;
 /// In median durations of a check: the target spread, at which two checks of 100 overlap. Linux gives each runnable
