@@ -104,14 +104,16 @@ impl OpenProposal {
     }
 
     /// Whether to give this proposal up for one on `highest`. Hostile validators can show ever higher
-    /// certificates, so the votes get their time unless a quorum is out of reach.
+    /// certificates, so the votes get their time unless a quorum is out of reach. Without a refusal, late votes are
+    /// only slow, and each validator that has voted would have to verify `highest` for the replacement.
     pub fn poll_replacement(&self, context: &Context, highest: &VoteData, effects: &mut Effects) -> bool {
         if highest.rank <= self.get_parent_certificate().vote.rank {
             return false;
         }
         highest.rank >= self.proposal.block.rank
             || self.refusers.len() > context.committee.get_fault_limit()
-            || effects.timers.poll_timer(Timer::Refusal, self.get_late_time(context))
+            || (!self.refusers.is_empty()
+                && effects.timers.poll_timer(Timer::Refusal, self.get_late_time(context)))
     }
 
     /// Sends the proposal to each voter whose vote is missing, the next leaders first.

@@ -217,6 +217,24 @@ fn refused_proposal_is_replaced_at_once_only_if_a_quorum_is_out_of_reach() {
 }
 
 #[test]
+fn higher_certificate_replaces_no_proposal_until_a_voter_refuses() {
+    let mut fixture = Fixture::start_replica(7, 1);
+    fixture.propose_block(false);
+    fixture.deliver_timeout_certificate(6, true);
+    wait_for_first_proposal(&mut fixture);
+    deliver_batch(&mut fixture, 0);
+    let certificate = fixture.certificate.clone();
+    let sync_info =
+        SyncInfo { highest_certificate: certificate.clone(), ..fixture.replica.build_sync_info() };
+    fixture.deliver_message(0, Message::SyncInfo(sync_info));
+    assert_eq!(fixture.replica.build_sync_info().highest_certificate, certificate);
+    fixture.run_for(4 * INTERVAL);
+    assert_eq!(count_proposals(&fixture), 1);
+    fixture.deliver_message(2, Message::DeferredCertificate(certificate.clone()));
+    assert_eq!(get_last_block(&fixture).parent_certificate, certificate);
+}
+
+#[test]
 fn certificate_whose_block_is_missing_does_not_stop_a_leader() {
     let mut fixture = start_second_leader();
     fixture.build_block(0, Vec::new());
