@@ -2,12 +2,13 @@
 
 use ark_bn254::{self as portable, Fr};
 use ark_ec::CurveConfig;
-use ark_ec::bn::{Bn, BnConfig, TwistType};
+use ark_ec::bn::{BnConfig, TwistType};
 use ark_ec::scalar_mul::glv::GLVConfig;
 use ark_ec::short_weierstrass::{Affine, Projective, SWCurveConfig};
 use ark_ff::{AdditiveGroup, Field, Fp2, Fp2Config, Fp6, Fp6Config, Fp12, Fp12Config};
 
 use crate::field::{Fq, convert_fq};
+use crate::tower::{multiply_by_nonresidue, split_complex};
 
 pub type Fq2 = Fp2<Fq2Config>;
 pub type Fq12 = Fp12<Fq12Config>;
@@ -16,7 +17,6 @@ pub type G1Projective = Projective<G1Config>;
 pub type G2Affine = Affine<G2Config>;
 pub type G2Projective = Projective<G2Config>;
 pub type G2Prepared = ark_ec::bn::G2Prepared<PairingConfig>;
-pub type Bn254 = Bn<PairingConfig>;
 
 /// `(x, y)` to `(CUBE_ROOT * x, y)` multiplies a point of G1 by the `LAMBDA` of its `GLVConfig`.
 pub const CUBE_ROOT: Fq = convert_fq(portable::g1::Config::ENDO_COEFFS[0]);
@@ -58,8 +58,8 @@ impl Fp6Config for Fq6Config {
 
     /// Multiplies by `9 + u`.
     fn mul_fp2_by_nonresidue_in_place(element: &mut Fq2) -> &mut Fq2 {
-        let multiply_by_9 = |part: Fq| part.double().double().double() + part;
-        *element = Fq2::new(multiply_by_9(element.c0) - element.c1, multiply_by_9(element.c1) + element.c0);
+        let [real, imaginary] = multiply_by_nonresidue(&split_complex(*element));
+        *element = Fq2::new(real, imaginary);
         element
     }
 }

@@ -67,16 +67,89 @@ impl MontConfig<4> for FqConfig {
         crate::inversion::invert_element(element)
     }
 
-    #[inline(never)]
+    #[inline(always)]
     fn sum_of_products<const COUNT: usize>(left: &[Fq; COUNT], right: &[Fq; COUNT]) -> Fq {
-        #[cfg(target_arch = "x86_64")]
-        if let ([a, b], [c, d]) = (&left[..], &right[..])
-            && let Some(sum) = crate::assembly::sum_two_products([&a.0.0, &b.0.0], [&c.0.0, &d.0.0])
-        {
-            return Fq::new_unchecked(BigInt(sum));
+        match (&left[..], &right[..]) {
+            ([a, b], [c, d]) => sum_two_products([a, b], [c, d]),
+            _ => sum_portable_products(left, right),
         }
-        sum_portable_products(left, right)
     }
+}
+
+/// `a * c + b * d`.
+#[inline(never)]
+pub fn sum_two_products([a, b]: [&Fq; 2], [c, d]: [&Fq; 2]) -> Fq {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(sum) = crate::assembly::sum_two_products([&a.0.0, &b.0.0], [&c.0.0, &d.0.0]) {
+        return Fq::new_unchecked(BigInt(sum));
+    }
+    sum_portable_products(&[*a, *b], &[*c, *d])
+}
+
+/// The sum of the products of corresponding elements.
+#[inline(never)]
+pub fn sum_six_products(left: [&[Fq; 2]; 3], right: &[[Fq; 2]; 3]) -> Fq {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(sum) = crate::assembly::sum_six_products(left, right) {
+        return Fq::new_unchecked(BigInt(sum));
+    }
+    sum_six_portable_products(left, right)
+}
+
+#[cfg_attr(target_arch = "x86_64", cold, inline(never))]
+pub fn sum_six_portable_products(left: [&[Fq; 2]; 3], right: &[[Fq; 2]; 3]) -> Fq {
+    left.into_iter().zip(right).map(|(left, right)| sum_portable_products(left, right)).sum()
+}
+
+/// `LEFT * left + RIGHT * right`, for small factors.
+#[inline(always)]
+pub fn combine_elements<const LEFT: u64, const RIGHT: i64>(left: &Fq, right: &Fq) -> Fq {
+    /// The multiples of the modulus, modulo `2^256`.
+    static MULTIPLES: [BigInt<4>; 16] = {
+        let (mut multiples, mut factor) = ([BigInt([0; 4]); 16], 1);
+        while factor < multiples.len() {
+            let (mut sum, mut index) = (0, 0);
+            while index < 4 {
+                sum = (sum >> 64) + FqConfig::MODULUS.0[index] as u128 * factor as u128;
+                multiples[factor].0[index] = sum as u64;
+                index += 1;
+            }
+            factor += 1;
+        }
+        multiples
+    };
+    const { assert!(LEFT + RIGHT.unsigned_abs() < 16, "`MULTIPLES` has each quotient") };
+    let mut right = right.0;
+    if RIGHT < 0 {
+        let subtrahend = std::mem::replace(&mut right, FqConfig::MODULUS);
+        right.sub_with_borrow(&subtrahend);
+    }
+    let (mut limbs, mut sum) = (BigInt([0; 4]), 0);
+    for index in 0..4 {
+        sum = (sum >> 64)
+            + u128::from(left.0.0[index]) * u128::from(LEFT)
+            + u128::from(right.0[index]) * u128::from(RIGHT.unsigned_abs());
+        limbs.0[index] = sum as u64;
+    }
+    // From the bits above the 200th. It is never too high, and is 1 too low for fewer than one sum in `2^49`.
+    let quotient = (sum >> 8) as u64 / ((FqConfig::MODULUS.0[3] >> 8) + 1);
+    limbs.sub_with_borrow(&MULTIPLES[quotient as usize % MULTIPLES.len()]);
+    if limbs.0[3] >= FqConfig::MODULUS.0[3] {
+        std::hint::cold_path();
+        if limbs >= FqConfig::MODULUS {
+            limbs.sub_with_borrow(&FqConfig::MODULUS);
+        }
+    }
+    Fq::new_unchecked(limbs)
+}
+
+/// `element / 2`.
+#[inline(always)]
+pub fn halve_element(element: Fq) -> Fq {
+    let mut limbs = element.0;
+    limbs.add_with_carry(&select_limbs(limbs.is_odd(), FqConfig::MODULUS, BigInt::zero()));
+    limbs.div2();
+    Fq::new_unchecked(limbs)
 }
 
 #[inline(always)]
@@ -110,7 +183,22 @@ pub fn compute_inverse_roots(elements: &[Fq]) -> Vec<Fq> {
     if let Some(unit) = wildgate_limbs::VectorUnit::detect_support().filter(|_| elements.len() > 1) {
         return crate::vector::compute_inverse_roots(unit, elements);
     }
-    elements.iter().copied().map(compute_inverse_root).collect()
+    compute_portable_inverse_roots(elements)
+}
+
+/// Two at a time, because each product of one exponentiation waits for the previous one.
+pub fn compute_portable_inverse_roots(elements: &[Fq]) -> Vec<Fq> {
+    let multiply_pair = |powers: &mut [Fq; 2], factors: Option<&[Fq; 2]>| {
+        for (index, power) in powers.iter_mut().enumerate() {
+            match factors {
+                Some(factors) => *power *= &factors[index],
+                None => _ = power.square_in_place(),
+            }
+        }
+    };
+    let (pairs, rest) = elements.as_chunks();
+    let roots = pairs.iter().flat_map(|&pair| raise_to_inverse_root(pair, multiply_pair));
+    roots.chain(rest.iter().copied().map(compute_inverse_root)).collect()
 }
 
 /// The exponentiation of [`compute_inverse_root`] for any representation, in windows of 4 bits. `multiply` squares

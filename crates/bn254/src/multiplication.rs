@@ -2,10 +2,10 @@
 
 use ark_bn254::Fr;
 use ark_ec::AffineRepr;
-use ark_ff::{AdditiveGroup, BigInteger, Field, PrimeField};
+use ark_ff::{AdditiveGroup, BigInteger, Field, PrimeField, Zero};
 
 use crate::curve::{CUBE_ROOT, G1Affine, G1Projective};
-use crate::field::{Fq, compute_inverse_root};
+use crate::field::{Fq, compute_inverse_root, halve_element, sum_two_products};
 #[cfg(target_arch = "x86_64")]
 use wildgate_limbs::VectorUnit;
 
@@ -102,15 +102,40 @@ impl RecodedScalar {
         let tables = [table, table.map(|entry| G1Affine::new_unchecked(entry.x * CUBE_ROOT, entry.y))];
         let mut product = G1Projective::ZERO;
         for pair in self.0.iter().rev() {
-            product.double_in_place();
+            double_point(&mut product);
             for (&digit, table) in pair.iter().zip(&tables).filter(|(digit, _)| **digit != 0) {
                 let entry = table[usize::from(digit.unsigned_abs() / 2)];
-                product += if digit > 0 { entry } else { -entry };
+                add_affine_point(&mut product, &if digit > 0 { entry } else { -entry });
             }
         }
         product.z *= common_z;
         product
     }
+}
+
+/// In Jacobian coordinates. With `l = 3x^2 / 2`, the double is `(l^2 - 2xy^2, l (xy^2 - x') - y^4, yz)`.
+#[inline(never)]
+fn double_point(G1Projective { x, y, z }: &mut G1Projective) {
+    let (x_squared, y_squared) = (x.square(), y.square());
+    *z *= &*y;
+    let (slope, product) = (x_squared + halve_element(x_squared), *x * y_squared);
+    *x = slope.square() - product - product;
+    *y = sum_two_products([&slope, &y_squared], [&(product - *x), &(Fq::ZERO - y_squared)]);
+}
+
+/// `point` must not be the identity.
+#[inline(never)]
+pub(crate) fn add_affine_point(sum: &mut G1Projective, point: &G1Affine) {
+    let z_squared = sum.z.square();
+    let (run, rise) = (point.x * z_squared - sum.x, point.y * sum.z * z_squared - sum.y);
+    if run.is_zero() || sum.z.is_zero() {
+        return *sum += point;
+    }
+    let (run_squared, rise_squared) = (run.square(), rise.square());
+    sum.z *= run;
+    let (run_cubed, product) = (run_squared * run, run_squared * sum.x);
+    sum.x = rise_squared - run_cubed - product - product;
+    sum.y = sum_two_products([&rise, &sum.y], [&(product - sum.x), &(Fq::ZERO - run_cubed)]);
 }
 
 /// The multiples 1, 3, 5... of `point`, scaled to one Jacobian `z`. They are then affine points of an isomorphic
@@ -125,7 +150,8 @@ fn compute_odd_multiples(point: G1Affine) -> ([G1Affine; TABLE_LENGTH], Fq) {
     let mut multiples = [scale_point(point.x, point.y, double.z).into_group(); TABLE_LENGTH];
     let mut lower_products = [Fq::ONE; TABLE_LENGTH];
     for index in 1..TABLE_LENGTH {
-        multiples[index] = multiples[index - 1] + step;
+        multiples[index] = multiples[index - 1];
+        add_affine_point(&mut multiples[index], &step);
         lower_products[index] = lower_products[index - 1] * multiples[index - 1].z;
     }
     let (mut table, mut upper_product) = ([point; TABLE_LENGTH], Fq::ONE);

@@ -3,34 +3,21 @@
 use std::sync::LazyLock;
 
 use ark_bn254::{Fr, g1};
-use ark_ec::PrimeGroup;
 use ark_ec::scalar_mul::BatchMulPreprocessing;
 use ark_ec::scalar_mul::glv::GLVConfig;
+use ark_ec::{CurveGroup, PrimeGroup};
 use ark_ff::{AdditiveGroup, Field, PrimeField};
 
 use crate::curve::{G1Affine, G2Projective};
 use crate::hashing::HashedMessage;
-#[cfg(target_arch = "x86_64")]
-use crate::hint::{decode_hint, encode_hint};
+use crate::hint::decode_point;
 use crate::multiplication::RecodedScalar;
 use crate::{PublicKey, Signature};
-#[cfg(target_arch = "x86_64")]
-use wildgate_limbs::VectorUnit;
 
 /// The table is sized for a genesis of this many validators, whose keys every launch derives on one thread.
 const EXPECTED_KEY_COUNT: usize = 100;
 static GENERATOR_TABLE: LazyLock<BatchMulPreprocessing<G2Projective>> =
     LazyLock::new(|| BatchMulPreprocessing::new(G2Projective::generator(), EXPECTED_KEY_COUNT));
-
-/// For [`SigningKey::sign_with_hint`]: about 512 bytes. Empty if this CPU has no use for it.
-#[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
-pub fn build_signing_hint(message: &[u8], dst: &[u8]) -> Vec<u8> {
-    #[cfg(target_arch = "x86_64")]
-    if VectorUnit::detect_support().is_some() {
-        return encode_hint(message, dst);
-    }
-    Vec::new()
-}
 
 pub struct SigningKey {
     scalar: Fr,
@@ -51,26 +38,21 @@ impl SigningKey {
         PublicKey(GENERATOR_TABLE.batch_mul(&[self.scalar])[0])
     }
 
-    /// The result of [`Self::sign_message`], whatever `hint` is. A valid one saves two fifths of the time, and an invalid
-    /// one can add a half.
-    #[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
+    /// The result of [`Self::sign_message`], whatever `hint` is. A valid one saves two fifths of the time in the vector code
+    /// and a fifth in the scalar code, and an invalid one can add a half.
     pub fn sign_with_hint(&self, message: &[u8], dst: &[u8], hint: &[u8]) -> Signature {
-        #[cfg(target_arch = "x86_64")]
-        if let Some(signature) = self.try_hint(message, dst, hint) {
-            return signature;
-        }
-        self.sign_message(message, dst)
+        self.try_hint(message, dst, hint).unwrap_or_else(|| self.sign_message(message, dst))
     }
 
-    #[cfg(target_arch = "x86_64")]
     pub(crate) fn try_hint(&self, message: &[u8], dst: &[u8], hint: &[u8]) -> Option<Signature> {
-        let unit = VectorUnit::detect_support()?;
-        crate::vector::multiply_from_multiples(
-            unit,
-            self.digits.get_digits(),
-            &decode_hint(message, dst, hint)?,
-        )
-        .map(Signature)
+        let point = decode_point(message, dst, hint)?;
+        #[cfg(target_arch = "x86_64")]
+        if let Some(unit) = wildgate_limbs::VectorUnit::detect_support() {
+            let multiples = crate::hint::decode_multiples(point, hint)?;
+            return crate::vector::multiply_from_multiples(unit, self.digits.get_digits(), &multiples)
+                .map(Signature);
+        }
+        Some(Signature(self.digits.multiply_portably(point).into_affine()))
     }
 
     /// Multiplies the image of the hashed point `(x, y)` under the scaling by `y`, which needs only `y^2`. One

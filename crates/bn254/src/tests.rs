@@ -3,14 +3,17 @@
 use ark_ec::pairing::Pairing;
 use ark_ec::scalar_mul::glv::GLVConfig;
 use ark_ec::{AffineRepr, CurveGroup};
-use ark_ff::{AdditiveGroup, BigInt, BigInteger, Field, PrimeField};
+use ark_ff::{AdditiveGroup, BigInt, BigInteger, CyclotomicMultSubgroup, Field, PrimeField};
 use proptest::prelude::*;
 
-use crate::curve::{Fq2, G1Affine, G2Affine, G2Projective};
-use crate::field::{Fq, convert_fq, is_square, sum_portable_products};
+use crate::curve::{Fq2, Fq12, G1Affine, G1Projective, G2Affine, G2Projective};
+use crate::encoding::{ELEMENT_BYTES, encode_element};
+use crate::field::*;
 use crate::hashing::HashedMessage;
-use crate::multiplication::{RecodedScalar, WINDOW_BITS};
-use crate::verification::compute_portable_pairings;
+use crate::hint::{MULTIPLE_COUNT, decode_point};
+use crate::multiplication::{RecodedScalar, WINDOW_BITS, add_affine_point};
+use crate::pairing::compute_portable_pairings;
+use crate::tower::Fq12Coefficients;
 use crate::*;
 
 const DST: &[u8] = b"test";
@@ -22,6 +25,10 @@ pub fn generate_element() -> impl Strategy<Value = ark_bn254::Fq> {
         let element = ark_bn254::Fq::new_unchecked(BigInt([a, b, c, d >> 3]));
         if is_negated { -element } else { element }
     })
+}
+
+fn convert_fq12(element: ark_bn254::Fq12) -> Fq12 {
+    Fq12::from_base_prime_field_elems(element.to_base_prime_field_elements().map(convert_fq)).unwrap()
 }
 
 fn create_key(seed: u8) -> SigningKey {
@@ -45,6 +52,36 @@ proptest! {
         prop_assert_eq!(sum_portable_products(&[w], &[x]), w * x);
         prop_assert_eq!(w.inverse(), a.inverse().map(convert_fq));
         prop_assert_eq!(is_square(w), a.legendre().is_qr());
+        prop_assert_eq!(halve_element(w).double(), w);
+    }
+
+    #[test]
+    fn sum_of_six_products_matches_the_library(factors in [(); 6].map(|()| [(); 2].map(|()| generate_element()))) {
+        let expected = convert_fq((0..3).map(|index| ark_bn254::Fq::sum_of_products(&factors[index], &factors[3 + index])).sum());
+        let [a, b, c, right @ ..] = factors.map(|pair| pair.map(convert_fq));
+        prop_assert_eq!([sum_six_products([&a, &b, &c], &right), sum_six_portable_products([&a, &b, &c], &right)], [expected; 2]);
+    }
+
+    /// The extreme limbs are those of the result, where the estimate of the quotient is too low.
+    #[test]
+    fn combination_is_reduced(expected in generate_element().prop_map(convert_fq), right in generate_element().prop_map(convert_fq)) {
+        fn solve_and_combine<const LEFT: u64, const RIGHT: i64>(result: Fq, right: Fq) -> Fq {
+            combine_elements::<LEFT, RIGHT>(&((result - right * Fq::from(RIGHT)) / Fq::from(LEFT)), &right)
+        }
+        let functions = [solve_and_combine::<9, 1>, solve_and_combine::<9, -1>, solve_and_combine::<3, -2>, solve_and_combine::<6, 2>];
+        prop_assert_eq!(functions.map(|function| function(expected, right)), [expected; 4]);
+    }
+
+    #[test]
+    fn tower_matches_the_library(parts in [(); 24].map(|()| generate_element())) {
+        let [a, b] = [&parts[..12], &parts[12..]].map(|parts| ark_bn254::Fq12::from_base_prime_field_elems(parts.iter().copied()).unwrap());
+        let [x, y] = [a, b].map(|element| Fq12Coefficients::from_element(convert_fq12(element)));
+        let (mut line_product, line) = (a, [b.c0.c0, b.c1.c0, b.c1.c1]);
+        line_product.mul_by_034(&line[0], &line[1], &line[2]);
+        let line = line.map(|coefficient| [coefficient.c0, coefficient.c1].map(convert_fq));
+        let actual = [x.multiply_element(&y), x.square_element(), x.multiply_by_line(line.each_ref()), x.square_cyclotomic()];
+        let expected = [a * b, a.square(), line_product, a.cyclotomic_square()];
+        prop_assert_eq!(actual.map(|element| element.extract_element()), expected.map(convert_fq12));
     }
 
     #[test]
@@ -69,22 +106,57 @@ proptest! {
     }
 }
 
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 100, rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+    /// The last key is the one with prepared lines.
+    #[test]
+    fn pairing_matches_the_library(scalars in prop::collection::vec([1..=u128::MAX, 1..=u128::MAX], 0..4), last_scalar in 1..=u128::MAX) {
+        let scalars = scalars.iter().map(|pair| pair.map(ark_bn254::Fr::from)).chain([[last_scalar.into(), -ark_bn254::Fr::ONE]]);
+        let create_pair = |[first, second]: [ark_bn254::Fr; 2]| {
+            ((G1Affine::generator() * first).into_affine(), (G2Affine::generator() * second).into_affine())
+        };
+        let exponent: ark_bn254::Fr = scalars.clone().map(|[first, second]| first * second).sum();
+        let expected = ark_bn254::Bn254::pairing(ark_bn254::G1Affine::generator() * exponent, ark_bn254::G2Affine::generator());
+        prop_assert_eq!(compute_portable_pairings(&Vec::from_iter(scalars.map(create_pair))), Some(convert_fq12(expected.0)));
+    }
+
+    #[test]
+    fn roots_in_pairs_match_the_single_ones(elements in prop::collection::vec(generate_element().prop_map(convert_fq), 0..6)) {
+        prop_assert_eq!(compute_portable_inverse_roots(&elements), Vec::from_iter(elements.iter().copied().map(compute_inverse_root)));
+    }
+
+    #[test]
+    fn only_true_roots_give_the_hashed_point(message: [u8; 32], replacement in generate_element()) {
+        let hint = build_signing_hint(&message, DST);
+        prop_assert_eq!(decode_point(&message, DST, &hint), Some(HashedMessage::new(&message, DST).compute_point()));
+        prop_assert_eq!(decode_point(b"other", DST, &hint), None);
+        for offset in (0..hint.len()).step_by(ELEMENT_BYTES).skip(2 * (MULTIPLE_COUNT - 1)) {
+            let mut altered = hint.clone();
+            encode_element(convert_fq(replacement), &mut altered[offset..][..ELEMENT_BYTES]);
+            prop_assert_eq!([&altered, &hint[..offset + 1]].map(|hint| decode_point(&message, DST, hint)), [None; 2]);
+        }
+    }
+}
+
 #[test]
-fn pairing_matches_the_library() {
-    let pairs = [
-        (G1Affine::generator(), -G2Affine::generator()),
-        (G1Affine::generator(), create_key(1).derive_public_key().0),
-    ];
-    let scalar = ark_bn254::Fr::from_be_bytes_mod_order(&[1; 32]) - ark_bn254::Fr::ONE;
-    let expected = ark_bn254::Bn254::pairing(
-        ark_bn254::G1Affine::generator() * scalar,
-        ark_bn254::G2Affine::generator(),
-    )
-    .0;
-    let product = compute_portable_pairings(&pairs).unwrap();
-    assert!(
-        product.to_base_prime_field_elements().eq(expected.to_base_prime_field_elements().map(convert_fq))
-    );
+fn largest_factors_do_not_overflow_a_sum_of_six_products() {
+    let mut limbs = Fq::MODULUS;
+    limbs.sub_with_borrow(&BigInt::one());
+    let extremes = [limbs, BigInt([u64::MAX, u64::MAX, u64::MAX, limbs.0[3] - 1])].map(Fq::new_unchecked);
+    for (left, right) in extremes.into_iter().flat_map(|left| extremes.map(|right| (left, right))) {
+        assert_eq!(sum_six_products([&[left; 2]; 3], &[[right; 2]; 3]), left * right * Fq::from(6));
+    }
+}
+
+#[test]
+fn addition_covers_the_identity_and_equal_and_opposite_points() {
+    let multiply = |factor: i64| G1Projective::from(G1Affine::generator()) * ark_bn254::Fr::from(factor);
+    for factor in [0, 5, -5, 7] {
+        let mut sum = multiply(factor);
+        add_affine_point(&mut sum, &multiply(5).into_affine());
+        assert_eq!(sum, multiply(factor + 5), "factor is {factor}");
+    }
 }
 
 #[test]

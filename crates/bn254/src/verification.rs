@@ -1,16 +1,16 @@
 //! Sums of keys, and one pairing check for any number of signatures.
 
-use std::sync::{LazyLock, Mutex};
+use std::sync::Mutex;
 
 use ark_bn254::Fr;
-use ark_ec::pairing::Pairing;
 use ark_ec::{AffineRepr, CurveGroup};
 use ark_ff::{Field, Zero};
 use sha2::{Digest, Sha256};
 
-use crate::curve::{Bn254, Fq12, G1Affine, G1Projective, G2Affine, G2Prepared, G2Projective};
+use crate::curve::{Fq12, G1Projective, G2Affine, G2Projective};
 use crate::hashing::HashedMessage;
 use crate::multiplication::RecodedScalar;
+use crate::pairing::compute_portable_pairings;
 use crate::{PublicKey, Signature};
 
 /// The sum of some of a committee's keys.
@@ -108,19 +108,6 @@ pub fn verify_statements(statements: &[Statement], dst: &[u8]) -> bool {
         return crate::vector::compute_pairings(unit, &pairs) == Some(Fq12::ONE);
     }
     compute_portable_pairings(&pairs) == Some(Fq12::ONE)
-}
-
-/// The product of the pairings.
-pub(crate) fn compute_portable_pairings(pairs: &[(G1Affine, G2Affine)]) -> Option<Fq12> {
-    static NEGATED_GENERATOR_LINES: LazyLock<G2Prepared> = LazyLock::new(|| (-G2Affine::generator()).into());
-    let prepare_lines = |key| {
-        if key == -G2Affine::generator() { NEGATED_GENERATOR_LINES.clone() } else { G2Prepared::from(key) }
-    };
-    let product = Bn254::multi_miller_loop(
-        pairs.iter().map(|pair| pair.0),
-        pairs.iter().map(|pair| prepare_lines(pair.1)),
-    );
-    Some(Bn254::final_exponentiation(product)?.0)
 }
 
 /// Distinct pairs of 64-bit halves are distinct scalars, since the lattice of `LAMBDA` has no vector below `2^126`.

@@ -14,8 +14,10 @@ mod tower;
 
 use wildgate_limbs::VectorUnit;
 
+use self::tower::Fq12Lanes;
 use crate::curve::{Fq12, G1Affine, G1Projective, G2Affine};
 use crate::field::Fq;
+use crate::final_exponent::{CyclotomicGroup, apply_final_exponent};
 use crate::hint::Multiples;
 
 /// See [`crate::field::compute_inverse_root`].
@@ -47,7 +49,32 @@ pub fn multiply_from_multiples(
 }
 
 /// The product of the pairings. No point may be the identity.
-pub fn compute_pairings(_unit: VectorUnit, pairs: &[(G1Affine, G2Affine)]) -> Option<Fq12> {
+pub fn compute_pairings(unit: VectorUnit, pairs: &[(G1Affine, G2Affine)]) -> Option<Fq12> {
     // SAFETY: as above.
-    unsafe { pairing::compute_pairings(pairs) }
+    apply_final_exponent(unit, unsafe { pairing::compute_miller_product(pairs) })
+}
+
+// SAFETY: in each method, `self` shows that the CPU has the instructions.
+impl CyclotomicGroup for VectorUnit {
+    type Element = Fq12Lanes;
+
+    fn load_element(self, element: Fq12) -> Self::Element {
+        unsafe { Fq12Lanes::from_element(element) }
+    }
+
+    fn extract_element(self, element: &Self::Element) -> Fq12 {
+        element.extract_element()
+    }
+
+    fn multiply_elements(self, left: &Self::Element, right: &Self::Element) -> Self::Element {
+        unsafe { left.multiply_element(right) }
+    }
+
+    fn square_element(self, element: &Self::Element) -> Self::Element {
+        unsafe { element.square_cyclotomic() }
+    }
+
+    fn invert_element(self, element: &Self::Element) -> Self::Element {
+        unsafe { element.invert_cyclotomic() }
+    }
 }

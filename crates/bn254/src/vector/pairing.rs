@@ -2,7 +2,7 @@
 
 use ark_ec::bn::BnConfig;
 use ark_ec::short_weierstrass::SWCurveConfig;
-use ark_ff::{AdditiveGroup, BigInt, BigInteger, CyclotomicMultSubgroup, Field};
+use ark_ff::{AdditiveGroup, Field};
 
 use super::tower::{ComplexLanes, Fq12Lanes};
 use crate::curve::{Fq2, Fq12, G1Affine, G2Affine, G2Config, PairingConfig};
@@ -20,8 +20,6 @@ const POINT_Y: i64 = 11;
 const TANGENT_X: i64 = 12;
 const TANGENT_Y: i64 = 13;
 const ONE: i64 = 14;
-/// Of the exponentiations by the curve's parameter.
-const WINDOW_BITS: usize = 4;
 
 /// The formulas are those of Aranha, Barreto, Longa and Ricardini (2013), and are defined for the multiples of a key that
 /// the Miller loop reaches. Each step returns its line at the G1 point, for [`Fq12Lanes::multiply_by_line`].
@@ -153,50 +151,8 @@ fn run_miller_loop(points: &[(G1Affine, G2Affine)]) -> Fq12Lanes {
     product
 }
 
-/// Raises to the negation of the curve's parameter.
+/// The value of the Miller loops, before the final exponentiation.
 #[target_feature(enable = "avx512ifma,avx512dq")]
-fn raise_to_negated_parameter(base: &Fq12Lanes) -> Fq12Lanes {
-    let (square, mut odd_powers) = (base.square_cyclotomic(), [*base; 1 << (WINDOW_BITS - 2)]);
-    for index in 1..odd_powers.len() {
-        odd_powers[index] = odd_powers[index - 1].multiply_element(&square);
-    }
-    let get_negated_power = |digit: i64| {
-        let power = &odd_powers[digit.unsigned_abs() as usize / 2];
-        if digit > 0 { power.invert_cyclotomic() } else { *power }
-    };
-    let mut digits = BigInt([PairingConfig::X[0]]).find_wnaf(WINDOW_BITS).expect("WINDOW_BITS is 2 to 63");
-    let mut power = get_negated_power(digits.pop().expect("the parameter is not 0"));
-    for digit in digits.into_iter().rev() {
-        power = power.square_cyclotomic();
-        if digit != 0 {
-            power = power.multiply_element(&get_negated_power(digit));
-        }
-    }
-    power
-}
-
-/// The hard part is that of Fuentes-Castañeda, Knapp and Rodríguez-Henríquez (2011). With `x` the parameter, a name
-/// such as `x2_6` stands for the power `6x^2`, and `n` for a negation.
-#[target_feature(enable = "avx512ifma,avx512dq")]
-fn apply_final_exponent(product: Fq12) -> Option<Fq12> {
-    let unitary = product.cyclotomic_inverse()? * product.inverse()?;
-    let base = Fq12Lanes::from_element(unitary.frobenius_map(2) * unitary);
-    let nx_2 = raise_to_negated_parameter(&base).square_cyclotomic();
-    let nx_6 = nx_2.square_cyclotomic().multiply_element(&nx_2);
-    let x2_6 = raise_to_negated_parameter(&nx_6);
-    let x3_12 = raise_to_negated_parameter(&x2_6.square_cyclotomic()).invert_cyclotomic();
-    let second = x3_12.multiply_element(&x2_6).multiply_element(&nx_6.invert_cyclotomic());
-    let first = second.multiply_element(&nx_2);
-    let mut result = second.multiply_element(&x2_6).multiply_element(&base).extract_element();
-    for (index, factor) in
-        [first, second, first.multiply_element(&base.invert_cyclotomic())].iter().enumerate()
-    {
-        result *= factor.extract_element().frobenius_map(index + 1);
-    }
-    Some(result)
-}
-
-#[target_feature(enable = "avx512ifma,avx512dq")]
-pub fn compute_pairings(pairs: &[(G1Affine, G2Affine)]) -> Option<Fq12> {
-    apply_final_exponent(run_miller_loop(pairs).extract_element())
+pub fn compute_miller_product(pairs: &[(G1Affine, G2Affine)]) -> Fq12 {
+    run_miller_loop(pairs).extract_element()
 }

@@ -13,9 +13,9 @@ use crate::SigningKey;
 use crate::curve::{G1Affine, G2Affine};
 use crate::encoding::{ELEMENT_BYTES, decode_element, encode_element};
 use crate::field::{Fq, compute_inverse_root, convert_fq};
-use crate::hint::{MULTIPLE_COUNT, encode_hint};
+use crate::hint::{MULTIPLE_COUNT, build_signing_hint};
+use crate::pairing::compute_portable_pairings;
 use crate::tests::generate_element;
-use crate::verification::compute_portable_pairings;
 
 /// The test harness has no skip at run time, and hides what a passing test prints with `eprintln!`.
 fn detect_or_report_skip() -> Option<VectorUnit> {
@@ -62,15 +62,15 @@ proptest! {
         key_bytes: [u8; 32], message: [u8; 32], index: prop::sample::Index, replacement in generate_element(),
     ) {
         let Some(_unit) = detect_or_report_skip() else { return Ok(()) };
-        let (key, hint) = (SigningKey::decode_bytes(&key_bytes).unwrap(), encode_hint(&message, b"test"));
+        let (key, hint) = (SigningKey::decode_bytes(&key_bytes).unwrap(), build_signing_hint(&message, b"test"));
         let try_hint = |hint: &[u8]| key.try_hint(&message, b"test", hint);
         let signature = key.sign_message(&message, b"test");
         prop_assert_eq!(try_hint(&hint), Some(signature));
         prop_assert_eq!(try_hint(&hint[..index.index(hint.len())]), None);
-        prop_assert_eq!(try_hint(&encode_hint(b"other", b"test")), None);
+        prop_assert_eq!(try_hint(&build_signing_hint(b"other", b"test")), None);
         // The true hashed point, with the consistent multiples of another.
         let root_offset = 2 * (MULTIPLE_COUNT - 1) * ELEMENT_BYTES;
-        let mixed = [&encode_hint(b"other", b"test")[..root_offset], &hint[root_offset..]].concat();
+        let mixed = [&build_signing_hint(b"other", b"test")[..root_offset], &hint[root_offset..]].concat();
         prop_assert_eq!(try_hint(&mixed), None);
         prop_assert_eq!(key.sign_with_hint(&message, b"test", &mixed), signature);
         for offset in (0..hint.len()).step_by(ELEMENT_BYTES) {
