@@ -55,6 +55,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [validator-resources](validator-resources.md): What is left in a validator's CPU time, memory, disk operations and launch
 - [cost-of-a-vote](cost-of-a-vote.md): The cache lines of a vote, free lists and huge pages
 - [block-overheads](block-overheads.md): Sealing, reports and delegated fsyncs, and a test of cold caches
+- [scalar-curve](scalar-curve.md): Signatures and pairings on CPUs without AVX-512
 - [sandboxes](sandboxes.md): Running under gVisor and with inherited process state
 - [fsync-method](fsync-method.md): How a vote is made durable
 - [allocator](allocator.md): The allocator and the release profile

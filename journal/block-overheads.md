@@ -48,7 +48,7 @@ delegated for 10 s. The case of 24 networks, where nearly every fsync is slow, w
 
 | Idea | Result |
 |---|---|
-| Cold private memory explains the EPYC's time | A preloaded library flushed each voter's heap, data and stack from all caches before each sleep. The voting threads took 4,617 samples instead of 4,421, without the flush itself. So these lines are nearly as cold on the Xeon. |
+| Cold private memory explains the EPYC's time | A preloaded library flushed each voter's heap, data and stack from all caches before each sleep. The voting threads took 4,617 samples instead of 4,421, without the flush itself. So these lines are nearly as cold on the Xeon. [The cause was another](scalar-curve.md). |
 | Prefetching 28 KiB of the stack and 128 KiB of the free lists after each poll | It saved 130 to 170 samples and took 300 to 340, with and without the flush. |
 | Direct reads of the active file for sealing, and copies without decoding | Sealing and scrubbing fell to 1.3 ms. But ext4 holds the inode's lock during a direct read, and a vote that extends the file needs that lock, so it would wait until a thread of the lowest priority gets a core. |
 | The leader sleeps for half of the time that its missing votes are expected to take, at most 3 ms | Its polls fell from 0.35 to 0.25 ms, and the validators' time by 1.4%. The p50 was the same. A batch and the timing of the votes, which selects the learners, would wait as long, which that gain does not justify. |
