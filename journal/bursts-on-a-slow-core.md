@@ -74,5 +74,5 @@ Without the vector code and with 15% of the core taken, `game` had a p99 of 291 
 - **Pairings are then about 8 of a block's 27 ms.** Scheduled commit checks are 3.4 ms. On one core about half of them are periodic, because an epoch outlasts the no-commit timeout. Removing those needs a timeout that deferred blocks extend.
 - **The first 3 to 6 s were the worst part of those runs.** All voters verify the launch's two beacon rounds when their blocks arrive, in 100 to 130 ms each, and the next round's window meets the first load. An honest leader was then deposed.
 - **Each failed turn still costs 250 to 600 ms,** and three of them hold 1% of a minute's records. After an honest leader's, the learners also fetch and verify their missing blocks, in 20 to 35 ms.
-- **The pacer stretches the interval on an idle core,** to 130 to 175 ms for about a second after a burst, while rounds take 10 to 20 ms. The two rules above that shorten this did harm on a saturated one; the pacer cannot tell the two apart.
+- **The pacer stretches the interval on an idle core,** to 130 to 175 ms for about a second after a burst. The two rules above that shorten this did harm on a saturated one; the pacer cannot tell the two apart.
 - **A backlog still costs 3.5 ms per validator,** mostly for hashing and decoding points and for Ed25519, and sealing takes 6 to 8% of the core at the same time.
