@@ -17,11 +17,17 @@ from harness.processes import BINARY, REPOSITORY, is_running, kill_at_exit, run_
 from harness.records import build_bet
 
 
+def remove_open_directory(directory):
+    """A running network may create a file in `directory` during a removal, which then leaves that file."""
+    is_removed = wait_until(lambda: shutil.rmtree(directory, ignore_errors=True) or not directory.exists(), 15, 0)
+    require_setup(is_removed, f"cannot remove {directory}")
+
+
 def remove_running_network(network):
     """Returns the process id of the removed network's supervisor."""
     network.save_records()
     time.sleep(1.2)
-    shutil.rmtree(network.directory)
+    remove_open_directory(network.directory)
     return network.descriptor["supervisor_pid"]
 
 
@@ -87,7 +93,7 @@ def test_removed_directory_keeps_running_on_fuse_overlayfs(stack, tmp_path, star
     network = start_network(directory=mount_point / "network")
     stack.enter_context(kill_at_exit(network.descriptor["supervisor_pid"]))
 
-    shutil.rmtree(network.directory)
+    remove_open_directory(network.directory)
     assert wait_until(lambda: not is_running(network.get_pid()), 15)
 
 
