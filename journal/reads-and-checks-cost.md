@@ -62,6 +62,9 @@ The coordinator slept for seven times a slow page's transfer before it used that
 
 On one quiet core, the gateway fell from 134 to 108 under the independent client, against a [floor](gateway-one-core.md#the-floor) of 90.
 
+The same `bench` without readers on one core for 55 s, with three seeds side by side, took 193, 214 and 192 in the gateway before, and 162, 183 and 163 after. The p99 was 223, 194 and 216 ms before, and 223, 220 and 225 after.
+That core was half idle, so the saved CPU time bought no latency there. Whether it does on a full core was not measured by itself.
+
 ## What stands in the way
 
 - **The write path is flat.** With requests of 150 records the HTTP thread takes 41, so 1,500 requests cost 28 more, of which half are the kernel's. No function but zstd's search for matches has over 6.
