@@ -55,6 +55,11 @@ With a third of the core taken and the data on the disk, against the start of th
 | Its worst 3 s after the outage | 847, 1,493 | 325, 325 |
 | `hostile` | 216, 205 | 222, 209 |
 
+## A test that searched for a failure
+
+`bursts_behind_two_probes_keep_the_bounds_for_every_seed` expected one of 100 seeds to exceed the p99 of 1 s, at 13 s a seed. One in twelve had done so. With these changes and those to the probes it was one of 32, at 1.03 s,
+and then none of 24, whose worst was 0.91 s. The search had become minutes long, and could end without a failure, so it was removed. The test of seed 1 keeps its bounds.
+
 ## What failed
 
 | Idea | Result |

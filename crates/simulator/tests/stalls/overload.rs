@@ -247,16 +247,10 @@ fn check_bursts_behind_two_probes(seed: u64) {
     });
 }
 
+/// A known issue: a few seeds in a hundred exceed the p99, which is too few for `search_failing_seed`.
 #[test]
 fn bursts_behind_two_probes_keep_the_bounds() {
     check_bursts_behind_two_probes(1);
-}
-
-/// A known issue: about one seed in twelve exceeds the p99.
-#[test]
-#[should_panic(expected = "max_p99_latency is 1s")]
-fn bursts_behind_two_probes_keep_the_bounds_for_every_seed() {
-    search_failing_seed(check_bursts_behind_two_probes);
 }
 
 /// Members have `raise_deadlines`, and send a burst at each leader's `LAST_STEP`, after which a member proposes no block.
