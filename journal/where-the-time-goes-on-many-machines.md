@@ -13,7 +13,7 @@ Loopback hosts count as one machine, so they open no mesh above 200 validators, 
 | Why are honest leaders of 1,000 deposed when a packet costs their own core, and do ordered moves prevent it? On 5 cores of one machine, 1 of 5 failed turns was honest, against 5 of 9 there. | 125 and 2 |
 | Why do half of 20 networks miss 500 ms, on machines of unequal speed? | 100, and 21 for the generators and the server |
 | Does the history check pass with relays when unsynced writes are lost? | 10 and 2 |
-| Once 125 machines meet their goal: do the launch, the controller and the relays cope with 1,000 separate machines? | 998 and 2, once: `6dc8e72a`, the new seed 4, 60 s |
+| Once 125 machines meet their goal: do the launch, the controller and the relays cope with 1,000 separate machines? | 998 and 2. Only 500 were available, so 498 and 2, once: `6dc8e72a`, the new seed 4, 60 s |
 
 All runs together took 119 core-hours. No run lost a record or gave a wrong answer.
 
