@@ -60,13 +60,17 @@ async fn serve_as_supervisor() -> Result<()> {
     leave_launcher_group(&request)?;
     let (supervisor, listener, restore_summary) =
         prepare_supervisor(&request).await.inspect_err(|error| send_launch_result(Err(error)))?;
+    let log_stop = |cause| {
+        tracing::info!("stopping after {cause}");
+        Ok(())
+    };
     let result = tokio::select! {
         result = supervisor.run_network(restore_summary, request.election_delay) => result,
         result = control::serve_control(Arc::clone(&supervisor), listener) => result,
         never = supervisor.monitor_disk() => match never {},
-        _ = signals.receive_signal() => Ok(()),
-        () = launcher.wait_for_close() => Ok(()),
-        () = supervisor.stop_requested.notified() => Ok(()),
+        _ = signals.receive_signal() => log_stop("a signal"),
+        () = launcher.wait_for_close() => log_stop("the launcher's exit"),
+        () = supervisor.stop_requested.notified() => log_stop("a request"),
     };
     let findings = supervisor.close_findings().await;
     let snapshot = launcher.expects_snapshot.then(|| NetworkSnapshot {
