@@ -130,6 +130,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [joining-machines](joining-machines.md): One command for a network on many machines, and Nomad
 - [launch-on-many-machines](launch-on-many-machines.md): What made such a launch quadratic
 - [where-the-time-goes-on-many-machines](where-the-time-goes-on-many-machines.md): Runs on 10 to 125 one-core machines, phase by phase
+- [failed-turns-on-many-machines](failed-turns-on-many-machines.md): 1,000 validators on up to 498 machines, 20 networks at once, and what sets their p99
 
 ## Testing an app
 

@@ -77,7 +77,7 @@ A turn's first proposal now leaves 30 to 85 ms into its view, instead of up to 2
 
 **Blocks out of order.** That seed's gap began with an honest leader that got 186 direct requests for blocks within 0.6 s, many of them from four home groups. The likely cause: when a group moves, the next block
 takes the new route at once, while the one before it waits for its own retry timeout. A move now sends all of a member's open blocks in order. A test of the layer reproduces the disorder, but the simulator has no
-slow relays and shows no gain (p99 508 and 500 ms). This change has not run on real machines.
+slow relays and shows no gain (p99 508 and 500 ms). [On real machines](failed-turns-on-many-machines.md), six runs with it stayed below 1 s, but the disorder remains.
 
 **A restart of all validators** collapsed in the simulator, with eight validators per core and 70 µs per message. Each validator repeated its status requests every 0.4 s, while the first ones were still
 queued. 500 validators sent 4.95 million requests and needed 26 s for four blocks, and 1,000 committed fewer in 30 s. With a repeat after 1 s, 500 validators needed 3.5 s, and with 1.6 s they needed 2.0 s and no

@@ -15,7 +15,7 @@ Loopback hosts count as one machine, so they open no mesh above 200 validators, 
 | Does the history check pass with relays when unsynced writes are lost? | 10 and 2 |
 | Once 125 machines meet their goal: do the launch, the controller and the relays cope with 1,000 separate machines? | 998 and 2. Only 500 were available, so 498 and 2, once: `6dc8e72a`, the new seed 4, 60 s |
 
-All runs together took 119 core-hours. No run lost a record or gave a wrong answer.
+The runs for the first four took 119 core-hours. No run lost a record or gave a wrong answer.
 
 ## Method
 
@@ -121,7 +121,9 @@ Machines with 25 validators each are up to 75% busy at 70 ms, and keep that.
 With all 20 generators on one machine of 8 cores, all fell behind their schedule, and no network saved every record. That is 400,000 records and 120 MB a second through one tunnel.
 With a machine for each generator, all passed twice. Both times, 10 of the 20 had a p99 below 500 ms, although the second build uses less CPU time per block.
 
-## What stands in the way
+## What stood in the way
+
+[The later runs](failed-turns-on-many-machines.md) follow up each point, and reach 498 machines.
 
 - **1,000 validators miss 1 s when several leaders fail in a row.** A failed turn costs 0.3 to 0.5 s, and four made the worst run's gap. Two of them were honest. The first one's machine was 82% busy, and both were handling traffic that relays do not
   carry: requests for blocks and statuses, and evidence of double votes. At each view change, 20 flooding validators also send 999 timeouts each, which fills their machines.
