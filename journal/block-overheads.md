@@ -52,6 +52,7 @@ delegated for 10 s. The case of 24 networks, where nearly every fsync is slow, w
 | Prefetching 28 KiB of the stack and 128 KiB of the free lists after each poll | It saved 130 to 170 samples and took 300 to 340, with and without the flush. |
 | Direct reads of the active file for sealing, and copies without decoding | Sealing and scrubbing fell to 1.3 ms. But ext4 holds the inode's lock during a direct read, and a vote that extends the file needs that lock, so it would wait until a thread of the lowest priority gets a core. |
 | The leader sleeps for half of the time that its missing votes are expected to take, at most 3 ms | Its polls fell from 0.35 to 0.25 ms, and the validators' time by 1.4%. The p50 was the same. A batch and the timing of the votes, which selects the learners, would wait as long, which that gain does not justify. |
+| Boxing the proof in `CommittedSegment`, since each of about ten moves copies the 992 bytes of a `Message`; with a prefetch of each free list's next block | 19.2, 18.1 and 18.2 ms without; 19.3, 17.5 and 18.3 with. Both builds ran healthy on the same two cores. |
 
 ## What stands in the way
 
@@ -62,7 +63,6 @@ The other 9 ms are code that runs once per message with a cold TLB. What is left
 |---|---|
 | Unix sockets on one machine | 0.5 to 1.3, for a second transport |
 | A MAC of the writer over the shard, instead of its hash | 0.6, and the voters would trust the producer's Merkle tree |
-| Boxing the segments in `Message`, which each of about ten moves copies | 0.2 to 0.4 |
 | The check of the log for damage, once a second with a read from the disk | 0.3, for a later detection |
 | Direct writes for the learners' bundles | 0.2 |
 | Shards that borrow the read buffer | 0.2 |

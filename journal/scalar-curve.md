@@ -43,3 +43,14 @@ need one routine where the other needs wide additions, subtractions and a wide p
 
 The multiplications themselves are now 77% of the example's time. A sum of six takes 59 ns for 116 `mulx`, about 1.5 cycles each, where the carry chains allow 1.1 on this CPU. A vote is about 1,500 products of 20 ns.
 Generator lines that are scaled to a constant term of 1 would save about 3% of a check, and a dedicated squaring about 7% of a vote. More needs fewer signatures or checks.
+
+One core of the Xeon with `game` and the vector code off now takes 31.5 ms per block, under `perf`. Its 4.4 ms of signatures are almost all votes. Its 6.8 ms of checks are:
+
+| By cause | ms | By step | Share |
+|---|---|---|---|
+| The voters' scheduled commits | 2.9 | The final exponentiation | 32% |
+| Messages that cause a check | 2.3 | Products with lines | 27% |
+| The leader | 0.9 | The keys' lines, in arkworks | 18% |
+| The gateway | 0.7 | The loop's squares | 10% |
+
+Own code for the keys' lines would save about 4% of a check, and Karatsuba's method within the sums of six another 4%. With the scaled lines that is 2% of a block, and was not built.
