@@ -409,7 +409,7 @@ def test_status_wait_ignores_lag_after_machine_partition(start_cluster):
     """Only the supervisors' port stays open, as after an outage whose other connections have not recovered yet."""
     cluster = start_cluster(4, validator_count=4, has_namespaces=True)
     host, port = cluster.machines[1].host, cluster.descriptor["control_url"].rpartition(":")[2]
-    rules = f"tcp dport {port} accept; tcp sport {port} accept; ip saddr 10.77.0.11-10.77.0.14 drop"
+    rules = f"tcp dport {port} accept; tcp sport {port} accept; ip saddr 10.88.0.11-10.88.0.14 drop"
     script = f"table inet faults {{ chain input {{ type filter hook input priority 0; {rules}; }}; }}\n"
     run_tool(*host.prefix, "nft", "-f", "-", input_text=script)
     cluster.retry_write().require_body()

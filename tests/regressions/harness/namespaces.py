@@ -9,7 +9,7 @@ from harness.conditions import require_setup
 from harness.processes import run_tool, start_process
 
 CLONE_FS, CLONE_NEWNS, CLONE_NEWNET = 0x200, 0x20000, 0x40000000
-BRIDGE_ADDRESSES = ["10.77.0.1", "10.77.0.2"]
+BRIDGE_ADDRESSES = ["10.88.0.1", "10.88.0.2"]
 NAMESPACE_PATHS = [Path("/proc/thread-self/ns/net"), Path("/proc/thread-self/ns/mnt")]
 INITIAL_NAMESPACES = {path.readlink() for path in NAMESPACE_PATHS}
 
@@ -57,7 +57,7 @@ class Host:
     """A network namespace on the bridge."""
 
     def __init__(self, stack, index):
-        self.address, self.ipv6_address, self.port_name = f"10.77.0.{11 + index}", f"fd77::{11 + index}", f"port{index}"
+        self.address, self.ipv6_address, self.port_name = f"10.88.0.{11 + index}", f"fd77::{11 + index}", f"port{index}"
         holder = stack.enter_context(start_process("unshare", "--net", "sh", "-c", "echo; exec cat"))
         require_setup(holder.stdout.readline(), "`unshare --net` failed")
         self.prefix = ["nsenter", f"--net=/proc/{holder.pid}/ns/net"]
