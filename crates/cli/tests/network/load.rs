@@ -132,10 +132,14 @@ fn read_pages(url: &str, name: &str, max_count: usize) -> Vec<Value> {
 /// Asserts that the node at `url` has the records of each receipt at its position and height.
 #[track_caller]
 pub fn check_receipts(url: &str, receipts: &Receipts) {
-    let log = read_pages(url, "records", usize::MAX);
+    let get_first_position = |receipt: &Value| receipt["first_position"].as_u64().unwrap() as usize;
+    // Under load, a slow reader would never reach the end of the log.
+    let last_position = receipts.values().map(get_first_position).max().unwrap_or(0);
+    let log = read_pages(url, "records", last_position + RECORDS_PER_REQUEST);
     for (key, receipt) in receipts {
-        let first_position = receipt["first_position"].as_u64().unwrap() as usize;
-        for (position, expected) in (first_position..).zip(create_records(key).as_array().unwrap()) {
+        for (position, expected) in
+            (get_first_position(receipt)..).zip(create_records(key).as_array().unwrap())
+        {
             let record =
                 log.get(position).unwrap_or_else(|| panic!("{url} lacks position {position} of {key}"));
             assert_eq!(
