@@ -47,3 +47,49 @@ A short delay beside a write stands for the preemption that the woken reader cau
 | A process outlived a killed `run`, once | Presumably the kill came between the start of the command and its registration. | The child registers itself before `exec`. |
 | One retry storm found twice | A connection was identified by its task, which changes when it moves to another thread. | It is identified by its index. |
 | No `abandoned_write` after `final=true` | An inquiry's latency counted as the attempt's age. | The supervisor [keeps a bound](bugs/slow-inquiry-hides-abandoned-write-after-final-query.md) of the exit's time. |
+
+## A slower and noisier machine
+
+CI then failed twice on a virtual machine without AVX-512, whose host withholds CPU time in bursts. Both set-ups were wrong.
+
+| Test | Assumption | Change |
+|---|---|---|
+| Faulty leaders after a partition | A poll every 100 ms sees each leader. A view without a backoff lasts 50 ms, in a rotation of 7 s. | It polls every 5 ms. |
+| Shards repaired from a gateway | The gateway redials a wiped validator before that has repaired a short log from its peers. It did not in 9 of 28 wipes. | The validator is partitioned from its peers for 1 s first: 0 of 42. |
+
+### Search for the next ones
+
+The jobs ran on 12 cores with `--seed 1`, mostly at 1.5 to 2.5 times the queue's density. *Bursts* are real-time busy loops of 20 to 200 ms, for 10 to 25% of the time.
+*Stalls* are sleeps of 2 to 200 ms that `LD_PRELOAD` puts before or after a thread's `write`, `send`, `recv`, `connect`, `accept` or `rename`.
+
+| Condition | Runs of jobs | Different tests that failed |
+|---|---|---|
+| Regressions beside a clean build, at a load average of 200 | 807 | 0 |
+| Bursts | 3,060 | 1 |
+| Stalls, at most an eighth of a thread's time, mostly with bursts | 2,320 | 3 |
+| Stalls, at most a third of a thread's time, mostly with bursts | 2,230 | 7 |
+| A quarter of the product's processes stalled for half of their time, with bursts | 915 | 2 |
+| All jobs, in six groups of 2 cores, partly beside the runs above | 2,770 | 2, of which one fails in every run |
+| The jobs with the most CPU time, with the AVX-512 code turned off | 81 | 0 |
+
+Load alone found almost nothing, which was the wrong first guess again: the kernel moves a thread away from a busy core, while a host stops it where it is. The stalls cost no CPU time.
+Stalling whole processes found less than stalling every thread a little.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| The tutorial's `explore` reported another fault | **Product.** Of equally simple schedules, the one whose run ended first was reported. | The order of the search decides. |
+| `status --wait` returned while a healed validator lacked the last record | **Product.** A gateway tells its supervisor of a receipt only after it has sent it. | The height to catch up to includes `receipt.bin`, which is written before. |
+| "2484 days" overflowed its panel | **Product.** The disk's forecast depends on the machine, and a figure could not wrap. | It wraps. |
+| A restored copy lacked 1 or 2 records, in 3 of 90 runs | Each validator has a record at its receipt. Waiting for the validator's height still failed 2 of 90 runs, because one that has synced a block repairs its shard later. | The tests wait for the shards in the log: 0 of 75. |
+| No 429 under overload, in 4 of 21 runs | No view fails when the delay begins. If one does, the delivery window reopens with commits 1.2 s apart, and their backlog is exempt as that of an outage. | 20 writes reopen it first: 0 of 16. |
+| 503 twice from a replaced holder of the lease | The next request after one 503 is forwarded. Making that 503 wait for the published loss was tried, and another path still gave a 503, which is a correct answer. | The test repeats the write while it gets 503, and requires the receipt. |
+| A large late bet was only suspected | The gateway did not wait for a core around the draw's commit. | It may be suspected 0.1 s after the draw, and must be proven 1 s after it. A unit test has the exact bound. |
+| A bet after an old burst was proven, not suspected | The burst's first write waits for its receipt, which fills the connection's buffer. | The validators are paused until the trace has the gap. |
+| A directory was not empty after its removal | A running supervisor stores no findings meanwhile. | The removal continues until the directory is gone. |
+| A double click injected no fault, once | Presumably a refresh moved the button under the pointer. | The clicks go to the button. |
+| A test of a wiped validator never ended, once | Presumably its reader never reached the end of the log, which grew faster than the stalled validator served it. | It reads up to the last receipt. |
+| Abandoned parses took 1,558 of 1,500 MiB, in 1 of 14 runs | Not found. Ten other runs took 830 to 1,163 MiB. The allocator may keep the pages of more threads if some are stalled. | None |
+| The first receipt after stale probe replies took 3.12 s of 3 s, once | Only with processes that were stalled for half of their time. It takes 0.8 s under bursts. | None |
+
+One pass also logged the operands of each passed comparison, and each wait that used over 30% of its timeout. The least slack in a duration is that of a recovery on slow disks,
+6.4 s of 10 s, which its injected delays determine. The expected failure on a 4 Mbit/s uplink has a backlog of over 50 s, where 5 s suffice.
