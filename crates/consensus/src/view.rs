@@ -76,7 +76,12 @@ impl ViewTracker {
         self.is_leader_replaced |= context.view < view && view == certificates.get_proven_view();
     }
 
-    /// Ends that wait if a peer has a timeout certificate for `view`, and that is not an earlier one.
+    /// Whether a timeout certificate for `view` would end that wait, although it proves no later view.
+    pub fn would_end_wait(&self, context: &Context, certificates: &Certificates, view: View) -> bool {
+        !self.is_leader_replaced && (context.view..certificates.get_proven_view()).contains(&view)
+    }
+
+    /// Ends that wait if a peer has a valid timeout certificate for `view`, and that is not an earlier one.
     pub fn record_ended_view(&mut self, context: &Context, certificates: &Certificates, view: View) {
         self.is_leader_replaced |= context.view <= view && context.view < certificates.get_proven_view();
     }

@@ -254,7 +254,7 @@ impl Replica {
     /// Whether a follower's `sync_info` would cost another follower a pairing check.
     fn needs_check(&self, sync_info: &SyncInfo) -> bool {
         let certificates = &self.certificates;
-        sync_info.timeout_certificate.iter().any(|timeouts| timeouts.view >= certificates.get_proven_view())
+        sync_info.timeout_certificate.iter().any(|timeouts| timeouts.view >= self.context.view)
             || (sync_info.list_certificates()).any(|certificate| {
                 self.may_end_view(&certificate.vote) && certificates.is_informative(certificate)
             })
@@ -267,6 +267,12 @@ impl Replica {
 
     pub(super) fn apply_sync_info(&mut self, sender: Peer, sync_info: &SyncInfo) -> Result<(), Violation> {
         if let Some(certificate) = &sync_info.timeout_certificate {
+            // A certificate below the proven view is not accepted, but it still ends the wait for trailing blocks.
+            if matches!(sender, Peer::Validator(_))
+                && self.view.would_end_wait(&self.context, &self.certificates, certificate.view)
+            {
+                certificate.verify_quorum(&self.context.committee)?;
+            }
             self.certificates.accept_timeout_certificate(certificate)?;
             self.view.record_ended_view(&self.context, &self.certificates, certificate.view);
         }

@@ -104,3 +104,14 @@ fn forgery_does_not_postpone_the_first_proposal_of_an_epoch() {
     fixture.handle_input(Input::Message(leader.into(), Message::Proposal(proposal)));
     assert_eq!(fixture.replica.get_view(), view);
 }
+
+#[test]
+fn only_a_valid_timeout_certificate_ends_the_trailing_blocks() {
+    let epochs = [false, true].map(|is_valid| {
+        let mut fixture = start_voter(EPOCH_LENGTH + 2);
+        fixture.run_for(INTERVAL);
+        fixture.deliver_timeout_certificate(2, is_valid);
+        fixture.replica.get_view().epoch
+    });
+    assert_eq!(epochs, [Epoch(0), Epoch(1)]);
+}
