@@ -41,6 +41,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [leader-change-cost](leader-change-cost.md): Shorter failed turns, and changes of leader under overload, on slow disks and on full uplinks
 - [round-timeout](round-timeout.md): Tighter deadlines for slow and failing leaders on scarce cores
 - [staggered-checks](staggered-checks.md): Commit checks at different times, and the end of an epoch
+- [probes-in-timely-rounds](probes-in-timely-rounds.md): A probe no longer delays a new leader's first rounds
 - [postponed-checks](postponed-checks.md): Forged certificates no longer stall all validators at once
 - [bursts-on-a-slow-core](bursts-on-a-slow-core.md): Which checks make blocks slow on a busy core, and how they feed each other
 

@@ -53,7 +53,7 @@ In the second row the proposal overtook the certificate for up to 45 followers, 
 
 The last row is the commit "Prepare the leader's successor while a probe is open". It saves 4.5 ms after each failed turn, which is 2% of the simulated p99. It was reverted because several simulator tests
 pass their bounds by a few percent for their fixed seed, and each variant failed two or three of them, on two different bases. Sweeps of 15 seeds showed about the same distributions with and without it: a median p99 of 696 against 659 ms
-for five producers under `raise_deadlines`, and 452 against 392 ms at the end of a beacon outage on one core. Whether those differences are real was not settled. It is worth another attempt once those tests have a margin.
+for five producers under `raise_deadlines`, and 452 against 392 ms at the end of a beacon outage on one core. Whether those differences are real was not settled. It was [restored later](probes-in-timely-rounds.md#changes).
 
 ## A predecessor's commit (built and reverted)
 
