@@ -147,3 +147,26 @@ until a power loss. The current build resumed each directory, answered the retri
 | A start reads the whole log, which a test still expected and no page said | True up to one segment; added |
 
 Not tried: the statements about an hour of load, slow or shared disks, and real machines.
+
+### Runs
+
+All ran on 4 cores of a machine at a load average of up to 190, so the profiles ran in turn, or two at a time. Each row passed at its first check.
+
+| Profile | Seeds, oldest build first | Newest build | Records per run | Time (s) |
+|---|---|---|---|---|
+| `full_size` | 8130, 8171, 8211 | `8d20f4c1` | 1.7 to 2.5 million | 179 to 261 |
+| `learners` | 8110, 8123, 8170, 8210 | `8d20f4c1` | 437,000 to 623,000 | 165 to 214 |
+| `relays` | 8114, 8143, 8220 | `8d20f4c1` | 158,000 to 206,000 | 135 to 180 |
+| `machines` | 8121, 8144, 8200 | `3c5f97be` | 136,000 to 169,000 | 226 to 285 |
+| `machines_with_relays` | 8113, 8131, 8202 | `3c5f97be` | 169,000 to 181,000 | 250 to 290 |
+| `failover` | 8120, 8142, 8190 | `2e9ee0e2` | 157,000 to 176,000 | 176 to 220 |
+| `failover_on_demand` | 8112, 8132 | `c9d037b9` | 163,000 to 165,000 | 143 to 152 |
+| `retry_window` | 8111, 8140, 8201 | `3c5f97be` | 80,000 | 128 to 143 |
+| `retained_size` | 8115, 8122, 8141, 8191 | `2e9ee0e2` | 168,000 to 175,000 | 126 to 145 |
+
+The first run of `learners` had epochs of 8 heights, in which every validator votes. The profile now fixes them at 64. Further runs passed with 31 hostile validators of 100 and three gateways,
+with three gateways on five machines with relays, and with several times as many filtered pages under `retain`.
+
+**One run ended without an explanation.** With seed 8161, 52 validators and one gateway, the supervisor of `0e1651ad` stopped in order although the recorder had not asked it to, and logged no cause.
+A snapshot of the stopped directory had every confirmed record, and the same seed then passed. Only a stop signal, a stop request or a removed lock file ended a supervisor without a message. Process ids wrapped about every
+minute on that shared machine, so another program's SIGTERM is the likely cause, but nothing proves it. The supervisor now logs why it stops.
