@@ -13,6 +13,9 @@ use crate::record::{BorrowedString, build_excerpt, check_record_size, decode_tex
 use crate::scanner::scan_body;
 use crate::{Record, RecordError, RecordFields};
 
+/// Bounds the temporary memory for hashing, which is about 56 bytes per record.
+const HASHED_CHUNK_RECORD_COUNT: usize = 1_024;
+
 const TYPICAL_RECORD_BYTES: usize = 200;
 
 /// Validates `{"records": [RECORD, ...]}`, which must have at least one record.
@@ -26,20 +29,24 @@ pub fn parse_request_body(body: &[u8]) -> Result<Vec<Record>, RecordError> {
         let error = deserialize_records(json).err();
         error.unwrap_or(RecordError::Malformed("request body: the text is not valid JSON".to_owned()))
     })?;
-    let (mut texts, mut start) = (Vec::with_capacity(sink.ends.len()), 0);
-    for (index, &(end, _)) in sink.ends.iter().enumerate() {
-        check_record_size(end - start, || name_record(index))?;
-        texts.push(&sink.text[std::mem::replace(&mut start, end)..end]);
-    }
-    let leaf_hashes = hash_uneven_leaves(&texts);
     // Without spare capacity, the text of a single record needs no allocation for a reference count.
     let (mut text, mut start) = (Bytes::from(sink.text.into_boxed_slice()), 0);
-    let build_record = |((end, draw_round), leaf_hash)| Record {
-        text: text.split_to(end - std::mem::replace(&mut start, end)),
-        draw_round,
-        leaf_hash,
-    };
-    Ok(sink.ends.into_iter().zip(leaf_hashes).map(build_record).collect())
+    let mut records = Vec::with_capacity(sink.ends.len());
+    for ends in sink.ends.chunks(HASHED_CHUNK_RECORD_COUNT) {
+        let (mut texts, mut rest) = (Vec::with_capacity(ends.len()), &text[..]);
+        let mut offset = start;
+        for &(end, _) in ends {
+            let byte_count = end - std::mem::replace(&mut offset, end);
+            check_record_size(byte_count, || name_record(records.len() + texts.len()))?;
+            texts.push(&rest[..byte_count]);
+            rest = &rest[byte_count..];
+        }
+        for (&(end, draw_round), leaf_hash) in ends.iter().zip(hash_uneven_leaves(&texts)) {
+            let text = text.split_to(end - std::mem::replace(&mut start, end));
+            records.push(Record { text, draw_round, leaf_hash });
+        }
+    }
+    Ok(records)
 }
 
 fn scan_records(json: &str) -> Option<RecordSink> {
