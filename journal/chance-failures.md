@@ -71,6 +71,7 @@ The jobs ran on 12 cores with `--seed 1`, mostly at 1.5 to 2.5 times the queue's
 | A quarter of the product's processes stalled for half of their time, with bursts | 915 | 2 |
 | All jobs, in six groups of 2 cores, partly beside the runs above | 2,770 | 2, of which one fails in every run |
 | The jobs with the most CPU time, with the AVX-512 code turned off | 81 | 0 |
+| All jobs but those of the packages, with that code turned off, after the changes below | 2,769 | 2: the memory of abandoned parses, below. Under gVisor, a validator gets SIGSEGV at its start if `GLIBC_TUNABLES` masks AVX-512. The test passes without that variable. |
 
 Load alone found almost nothing, which was the wrong first guess again: the kernel moves a thread away from a busy core, while a host stops it where it is. The stalls cost no CPU time.
 Stalling whole processes found less than stalling every thread a little.
@@ -88,7 +89,7 @@ Stalling whole processes found less than stalling every thread a little.
 | A directory was not empty after its removal | A running supervisor stores no findings meanwhile. | The removal continues until the directory is gone. |
 | A double click injected no fault, once | Presumably a refresh moved the button under the pointer. | The clicks go to the button. |
 | A test of a wiped validator never ended, once | Presumably its reader never reached the end of the log, which grew faster than the stalled validator served it. | It reads up to the last receipt. |
-| Abandoned parses took 1,558 of 1,500 MiB, in 1 of 14 runs | Not found. Ten other runs took 830 to 1,163 MiB. The allocator may keep the pages of more threads if some are stalled. | None |
+| Abandoned parses took over 1,500 MiB, in 2 of 15 runs | **Product.** Hashing all records of a body at once had raised the peak from about 1,000 to 1,350 MiB. Runs on crowded cores hid it, with 830 to 1,163 MiB. | A parse hashes 1,024 records at a time: about 1,150 MiB. |
 | The first receipt after stale probe replies took 3.12 s of 3 s, once | Only with processes that were stalled for half of their time. It takes 0.8 s under bursts. | None |
 
 One pass also logged the operands of each passed comparison, and each wait that used over 30% of its timeout. The least slack in a duration is that of a recovery on slow disks,
