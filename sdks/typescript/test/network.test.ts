@@ -75,7 +75,10 @@ test("a copy of a running network starts with a warning", async (context) => {
   assert.throws(() => Network.attach(fromDir), /wildgate up --from/);
   const emitWarning = context.mock.method(process, "emitWarning", () => undefined);
   await runWithFreshNetwork({ fromDir }, ({ client }) => client.submitRecords([{ kind: "bet", data: 2 }]));
-  assert.match(String(emitWarning.mock.calls[0]?.arguments[0]), /the first 1 record of .* not proven complete/);
+  assert.match(
+    String(emitWarning.mock.calls[0]?.arguments[0]),
+    /the first 1 record of .* not proven complete/,
+  );
 });
 
 test("a stopped network can be copied but not attached, and another network at its URL refuses", async (context) => {
