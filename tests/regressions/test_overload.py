@@ -8,20 +8,27 @@ import selectors
 import socket
 import time
 
+import pytest
+
 from harness.conditions import map_concurrently, repeat_in_background, wait_until
 from harness.connections import build_write_head, parse_address, read_message
 from harness.records import build_bet
 
 
-def test_backlog_is_limited_by_the_commit_rate(start_network):
+@pytest.mark.parametrize(
+    "has_view_changes",
+    [False, pytest.param(True, marks=pytest.mark.open_bug("no write was refused", is_intermittent=True))],
+)
+def test_backlog_is_limited_by_the_commit_rate(start_network, has_view_changes):
     """64 clients keep at most 64 MB queued, of which the validators commit 8 MiB in 0.6 s."""
-    network = start_network("epoch_length = 1000")
+    network = start_network("" if has_view_changes else "epoch_length = 1000")
     saved_receipt = network.save_records(key="saved")
     fault_id = network.inject_fault("delay", validators="all", delay="300ms")
     data, indexes, responses = base64.b85encode(os.urandom(800_000)).decode(), itertools.count(), {}
-    # The new delay may fail a view. The delivery window then reopens with commits 1.2 s apart, whose backlog is exempt
-    # like that of an outage. These writes reopen it, and are too few for an overload.
-    map_concurrently(network.save_values, [[data] * 2] * 10)
+    if not has_view_changes:
+        # The new delay may fail a view. The delivery window then reopens with commits 1.2 s apart, whose backlog is
+        # exempt like that of an outage. These writes reopen it, and are too few for an overload.
+        map_concurrently(network.save_values, [[data] * 2] * 10)
     earlier_count = network.get_status()["record_count"]
 
     def write_record():
@@ -35,6 +42,7 @@ def test_backlog_is_limited_by_the_commit_rate(start_network):
     network.end_fault(fault_id)
 
     refusals = [response.body["detail"] for response in responses.values() if response.status == 429]
+    assert refusals, "no write was refused"
     assert any("wait for their commit" in detail for detail in refusals), refusals
     assert {response.status for response in responses.values()} == {200, 429}
     saved_count = len(responses) - len(refusals)
