@@ -167,6 +167,8 @@ All ran on 4 cores of a machine at a load average of up to 190, so the profiles 
 The first run of `learners` had epochs of 8 heights, in which every validator votes. The profile now fixes them at 64. Further runs passed with 31 hostile validators of 100 and three gateways,
 with three gateways on five machines with relays, and with several times as many filtered pages under `retain`.
 
-**One run ended without an explanation.** With seed 8161, 52 validators and one gateway, the supervisor of `0e1651ad` stopped in order although the recorder had not asked it to, and logged no cause.
+**One run was stopped from outside.** With seed 8161, 52 validators and one gateway, the supervisor of `0e1651ad` stopped in order although the recorder had not asked it to, and logged no cause.
 A snapshot of the stopped directory had every confirmed record, and the same seed then passed. Only a stop signal, a stop request or a removed lock file ended a supervisor without a message. Process ids wrapped about every
-minute on that shared machine, so another program's SIGTERM is the likely cause, but nothing proves it. The supervisor now logs why it stops.
+minute on that shared machine, and in that second a measurement script sent SIGTERM to the saved ids of two processes that had already exited. That is almost certainly the cause. The supervisor now logs why it stops.
+
+The release's code passed all nine profiles side by side, with seeds 9301 to 9309, in 4 minutes on 32 cores. It also held all invariants in 100,000 new simulator seeds, from 20270110000.

@@ -82,7 +82,7 @@ The first row has all seeds; the host withheld 6 to 16 core-seconds from each of
 | The last 10% waited for a core | 50.1 | 39.0 | 12.1 | 8.7 |
 | **The launch:** half, 90% and the last have voted | 2,124, 2,750, 2,765 | 1,594, 2,647, 2,699 | 573, 648, 655 | 524, 581, 635 |
 
-## What stands in the way
+### What stood in the way then
 
 The p99 is 4.3 times its limit on one core, and 2.6 times on four.
 
@@ -91,3 +91,44 @@ The p99 is 4.3 times its limit on one core, and 2.6 times on four.
 - **At that cost one core is 82% busy, so every burst queues.** The p99 block takes five to ten times the median one, and both rounds of the slowest records take over twice their usual time.
   In seed 51 no turn failed, and voters' signature checks were in all of the slowest 1%. Which checks those are is not known; the end of the beacon's outage does not fall into these runs.
 - **On 4 cores, hostile turns are 91% of the slowest 1%,** which wait 90 ms for a proposal. The round timeout has no effect at this interval, since the base timeout is at its minimum.
+
+## Release 0.5.0
+
+The gap between the two machines was not the cache: [this EPYC has no AVX-512](scalar-curve.md). Since the last table, [the scalar curve code](scalar-curve.md), [the checks after an outage](bursts-on-a-slow-core.md),
+[the probes](probes-in-timely-rounds.md), [the validators' overheads](block-overheads.md) and [the gateway's wake-ups](wakeup-coalescing.md) have changed.
+This is one run of 60 s with seed 84 on an otherwise idle EPYC, with the two cases side by side. The limits are those of the last table, since the floor was not run again.
+
+| | One core | 4 cores, with readers |
+|---|---|---|
+| **p50; p99** | **171; 302** | **45; 82** |
+| **The limit of the p99:** without faults; with a failed turn | **44; 87** | **25; 51** |
+| The product's block: CPU time of the validators, with the timing lines; interval | 43.7; 82 | 41.1; 20 |
+| **A record:** the middle fifth; the slowest 1% | | |
+| Waiting for the seal | 42; 48 | 11; 12 |
+| Sealing | 4; 7 | 1; 2 |
+| Waiting for the proposal | 4; **123** | 2; **37** |
+| First round of votes | 35; **82** | 9; **24** |
+| Waiting for the next proposal | 45; 16 | 10; 1 |
+| Second round of votes | 35; **75** | 9; 16 |
+| The leader's report and the gateway's check | 5; 14 | 3; 7 |
+| The slowest 1% met: a failed turn; a slow leader; voters' checks or a probe; an epoch's end | 40%; 0; 40%; 20% | 72%; 10%; 10%; 8% |
+| **A round:** half, 90% and the last of the honest voters, in the median block | 25, 31, 39 | 4.9, 7.2, 8.1 |
+| The same in the p99 block | 67, 133, 346 | 12, 22, 31 |
+| **A vote** of the first 90%: computing; sending; on disk | 0.19; 0.03; 0.28 | 0.17; 0.03; 0.40 |
+| Waiting for a core; for the leader's send | 22.5; 1.5 | 3.6; 0.9 |
+| The last 10% waited for a core | 34.7 | 7.0 |
+| **The launch:** half, 90% and the last have voted | 1,308, 1,674, 1,702 | 724, 763, 771 |
+
+The validators' CPU time per block on one core, in three alternating runs without timing lines, was 55, 55 and 72 ms for 0.4.0, and 39, 39 and 45 ms for 0.5.0.
+An earlier series on another such machine had 43, 49 and 41 ms before these changes, and 40, 41 and 40 ms before the scalar curve code. So that code's estimated 3.5 ms are not confirmed: the machines differ by as much.
+
+### What stands in the way
+
+In this run the p99 is 3.5 times its limit on one core, and 1.6 times on four. [Runs with other seeds](../docs/performance.md#the-main-job) reach 1,099 and 207 ms.
+
+- **A voter waits for a core for 92% of a round on one core, and 71% on four.** A block still costs four times the floor. Without AVX-512, signatures and pairings are a third of it, and their multiplications are near the
+  processor's limit. So only fewer checks or fewer votes would gain much.
+- **One core has too little reserve.** At 75% busy the p99 was 320 and 328 ms, and at 83% it was 1,099 ms. [Three pacers that follow the measured round](bursts-on-a-slow-core.md) were worse than the fixed interval.
+- **On 4 cores, failed turns are 72% of the slowest 1%.** The best windows of 5 s have a p99 of about 60 ms. [A probe that waits for a measured round](probes-in-timely-rounds.md) gained in the simulator, and is not finished.
+- **Three behaviors cost more than in 0.4.0:** `hide_block`, `split_views` and `invalid_signatures`. The cause of the difference is not measured.
+- **32 networks on one disk did not improve,** and the worst of them got worse. [The disk's flushes](many-networks.md#the-disk) are the known limit.
