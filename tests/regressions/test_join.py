@@ -84,15 +84,30 @@ def test_bench_on_machines_with_one_for_the_gateway(fleet):
     assert (bench.wait_for_exit(), report["machine_count"], report["violations"]) == (0, 5, [])
 
 
-@pytest.mark.parametrize("kills_rendezvous", [False, True])
-def test_nothing_outlives_a_killed_run(fleet, kills_rendezvous):
+def test_nothing_outlives_a_killed_run(fleet):
     run, _, machines = start_run(fleet)
     pids = [pid for command in [run, *machines] for pid in command.list_pids()]
-    if kills_rendezvous:
-        run.kill_processes()
-    else:
-        run.process.kill()
+    run.process.kill()
     assert wait_for_exits(pids, 20)
+    assert [machine.wait_for_exit() for machine in machines] == [0] * 4
+    assert [list_files(fleet.get_machine_directory(index)) for index in range(4)] == [[]] * 4
+
+
+def test_machines_of_a_killed_rendezvous_stop_and_keep_their_data(fleet):
+    machines = fleet.join_machines(4, "--orphan-timeout", "2s")
+    run = fleet.start_launch("run", 4, "--validators", 8)
+    run.read_network()
+    pids = [pid for command in [run, *machines] for pid in command.list_pids()]
+    run.kill_processes()
+    assert wait_for_exits(pids, 20)
+    for machine in machines:
+        assert_failure(machine, "has been unreachable for 2s")
+    assert len(list(fleet.directory.glob("machine*/validators/*/chain.log"))) == 8
+
+    machines = fleet.join_machines(4)
+    run = fleet.start_launch("run", 4, "--validators", 4)
+    assert run.read_network().read_values() == []
+    run.finish_run()
     assert [machine.wait_for_exit() for machine in machines] == [0] * 4
     assert [list_files(fleet.get_machine_directory(index)) for index in range(4)] == [[]] * 4
 
@@ -204,7 +219,7 @@ def test_join_keeps_a_network_beside_the_join_file_of_an_earlier_one(stack, flee
 def test_wrong_token_and_missing_machine_are_named(tmp_path, fleet):
     launch = fleet.start_launch("up", 3, "--validators", 4, "--join-timeout", "5s", "--data-dir", tmp_path / "network")
     machine = fleet.join_machine(0)
-    assert_failure(fleet.join_machine(1, environment={TOKEN_VARIABLE: "other"}), f"{TOKEN_VARIABLE} differs")
+    assert_failure(fleet.join_machine(1, environment={TOKEN_VARIABLE: "fedcba9876543210"}), f"{TOKEN_VARIABLE} differs")
     assert_failure(fleet.join_machine(2, environment={TOKEN_VARIABLE: ""}), f"set {TOKEN_VARIABLE}")
     assert_failure(launch, f"only 1 of 3 machines ({format_loopback_host(0)})", f"{TOKEN_VARIABLE} differs")
     assert_failure(machine, "only 1 of 3 machines")

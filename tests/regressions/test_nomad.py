@@ -150,11 +150,29 @@ def test_nothing_outlives_a_killed_run(cluster):
     assert wait_for_exits(pids)
     assert cluster.call_api("/v1/jobs") == []
 
-    # No process is left to remove the job, so it ends by itself.
-    run = cluster.start_run(CLIENT_COUNT)
+
+def test_job_of_a_killed_rendezvous_ends_by_itself_unless_the_network_is_lasting(cluster, public_directory):
+    arguments = ["--json", "--launcher", "nomad", "--machines", 2, "--validators", 4]
+    launch = cluster.start_command(cluster.binary, "up", *arguments, "--data-dir", public_directory / "net")
+    network = launch.read_network()
+    network.save_values([0])
+    lasting_pids = cluster.list_task_pids()
+    launch.kill_processes()
+    # It also bounds the three restarts of each task.
+    run = cluster.start_run(2, "--join-timeout", "20s")
     run.read_network()
     run.kill_processes()
-    assert wait_until(lambda: [job["Status"] for job in cluster.call_api("/v1/jobs")] == ["dead"], 60)
+
+    def list_statuses():
+        return sorted(job["Status"] for job in cluster.call_api("/v1/jobs"))
+
+    assert wait_until(lambda: "dead" in list_statuses(), 240)
+    assert (list_statuses(), set(cluster.list_task_pids())) == (["dead", "running"], set(lasting_pids))
+    network.save_values([1])
+    assert network.read_values() == [0, 1]
+    network.assert_command("snapshot", public_directory / "saved.snapshot")
+    network.assert_command("down")
+    assert wait_until(lambda: list_statuses() == ["dead", "dead"], 60)
     assert cluster.list_task_pids() == []
 
 

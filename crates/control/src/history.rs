@@ -34,6 +34,9 @@ pub struct MachineHistory {
     pub incarnation: Incarnation,
     /// Whether an earlier incarnation of this machine may have run; `None` until that is known.
     pub is_replacement: Option<bool>,
+    /// Whether the rendezvous has reported an earlier incarnation. The machines that knew it may be replaced too.
+    #[serde(default)]
+    pub has_predecessor: bool,
     /// The first incarnation of each machine, as a release up to 0.4.0 has recorded it. The first plan takes them over.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub first_incarnations: BTreeMap<usize, Incarnation>,

@@ -173,6 +173,9 @@ impl MachineOptions {
 pub struct RendezvousFile {
     pub format_version: u32,
     pub has_launcher: bool,
+    /// False until machines with a quorum of the validators have started. Release 0.5.0 did not store it.
+    #[serde(default)]
+    pub is_unstarted: bool,
     /// `None` until all machines have joined.
     pub network: Option<SpreadNetwork>,
 }

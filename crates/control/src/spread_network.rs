@@ -28,7 +28,7 @@ const MAX_UNCROWDED_VALIDATORS_PER_CORE: usize = 10;
 /// With fewer, a leader's core keeps up with a star, which has two hops less.
 const MIN_RELAYED_VALIDATOR_COUNT: u16 = 201;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct SpreadNetwork {
     /// Those of machine 0.
     pub settings: Settings,

@@ -49,7 +49,7 @@ pub struct JoinOptions {
 }
 
 enum ExitCause {
-    /// The rendezvous has stopped the network, or has exited.
+    /// The rendezvous has sent `Stop`. Only that removes a temporary share: no failed connection proves the end.
     NetworkEnded { failure: Option<String> },
     /// This machine may join again.
     MachineStopped,
@@ -62,7 +62,8 @@ struct Machine {
     ports: Option<PortReservation>,
     /// Kept until the exit, because the rendezvous takes its end for that of the nodes.
     channel: Option<Channel>,
-    has_joined: bool,
+    /// That of the last `Offer`.
+    launch_id: Option<u64>,
     has_launched: bool,
     network: Option<LaunchedNetwork>,
     print_notice: fn(String),
@@ -78,7 +79,7 @@ pub async fn join_network(options: JoinOptions, data_dir: &Path, print_notice: f
         directory,
         ports: None,
         channel: None,
-        has_joined: false,
+        launch_id: None,
         has_launched: false,
         network: None,
         print_notice,
@@ -121,7 +122,7 @@ async fn connect_stream(
 impl Machine {
     /// Connects again after each loss of the connection.
     async fn follow_rendezvous(&mut self) -> Result<ExitCause> {
-        let (mut contact_time, mut was_closed) = (Instant::now(), false);
+        let mut contact_time = Instant::now();
         loop {
             let error = match self.run_session().await.map_err(anyhow::Error::downcast) {
                 Ok(cause) => return Ok(cause),
@@ -131,18 +132,21 @@ impl Machine {
             };
             if self.channel.take().is_some() {
                 contact_time = Instant::now();
-                was_closed = matches!(error.kind(), ErrorKind::ConnectionReset | ErrorKind::BrokenPipe);
-            } else if was_closed && error.kind() == ErrorKind::ConnectionRefused {
-                // A firewall can refuse connections too, but it does not close the existing one.
-                return Ok(ExitCause::NetworkEnded { failure: None });
             }
             let JoinOptions { rendezvous, join_timeout, orphan_timeout, .. } = &self.options;
-            let duration = if self.has_joined { *orphan_timeout } else { *join_timeout };
+            let duration = if self.launch_id.is_some() { *orphan_timeout } else { *join_timeout };
             ensure!(
                 contact_time.elapsed() < duration,
                 "the rendezvous at {rendezvous} has been unreachable for {duration:?}: {error}"
             );
-            sleep(RETRY_DELAY).await;
+            if let Some(network) = &mut self.network {
+                if let Ok(result) = timeout(RETRY_DELAY, network.wait_for_exit()).await {
+                    self.network = None;
+                    return result.map(|()| ExitCause::MachineStopped);
+                }
+            } else {
+                sleep(RETRY_DELAY).await;
+            }
         }
     }
 
@@ -177,12 +181,13 @@ impl Machine {
                     self.channel = None;
                     bail!("the rendezvous at {} has refused this machine: {reason}", self.options.rendezvous)
                 }
-                RendezvousMessage::Offer { port_count, assignment } => {
-                    self.accept_offer(&host, port_count, assignment).await?
+                RendezvousMessage::Offer { port_count, launch_id, assignment } => {
+                    self.accept_offer(&host, port_count, launch_id, assignment).await?
                 }
                 RendezvousMessage::Share(share) => self.directory.install_share(&share, &host)?,
                 RendezvousMessage::FileChunk { path, bytes } => self.directory.append_chunk(path, &bytes)?,
-                RendezvousMessage::Start { awaits_controller } => {
+                RendezvousMessage::Start { awaits_controller, is_replacement } => {
+                    self.directory.complete_share(is_replacement)?;
                     next_message = self.launch_supervisor(&host, awaits_controller).await?
                 }
                 RendezvousMessage::Stop { failure } => return Ok(ExitCause::NetworkEnded { failure }),
@@ -194,6 +199,7 @@ impl Machine {
         &mut self,
         host: &str,
         port_count: u16,
+        launch_id: u64,
         assignment: Option<Assignment>,
     ) -> Result<()> {
         let instance_id = assignment.as_ref().map(|assignment| &*assignment.instance_id);
@@ -203,6 +209,10 @@ impl Machine {
             "the rendezvous at {} has started another network",
             self.options.rendezvous
         );
+        // The faults and the findings of the previous launch end with its supervisors.
+        if self.launch_id.replace(launch_id) != Some(launch_id) {
+            self.stop_processes().await?;
+        }
         if self.network.is_none() {
             self.directory.check_other_users()?;
             self.ports = None;
@@ -218,7 +228,6 @@ impl Machine {
             "wildgate: joined as {host}, with ports {base_port} to {}",
             base_port + (port_count - 1)
         ));
-        self.has_joined = true;
         let core_count = count_cores().try_into().unwrap_or(u16::MAX);
         self.send_message(MachineMessage::Join { base_port, core_count, needs_share }).await
     }
@@ -230,7 +239,6 @@ impl Machine {
         awaits_controller: bool,
     ) -> Result<Option<RendezvousMessage>> {
         if self.network.is_none() {
-            self.directory.close_file()?;
             let data_dir = Some(self.directory.data_dir.get_path().to_owned());
             let options = LaunchOptions {
                 data_dir,

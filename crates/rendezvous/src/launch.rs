@@ -1,13 +1,15 @@
 //! The life of the rendezvous process: it waits for the machines, creates the network, and stops them at its own end.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use wildgate_control::access::read_token_variable;
 use wildgate_control::launcher::{LaunchRequest, LaunchResponse};
 use wildgate_control::launcher_pipe::{
@@ -52,6 +54,8 @@ struct Rendezvous {
     server: Arc<Server>,
     job: Option<NomadJob>,
     has_network: bool,
+    /// As stored before this launch.
+    is_unstarted: bool,
     /// The contents of `network.json`, once the network is ready.
     descriptor: Option<NetworkDescriptor>,
 }
@@ -107,10 +111,10 @@ fn bind_listener(address: &RendezvousAddress) -> std::io::Result<TcpListener> {
     TcpListener::from_std(socket.into())
 }
 
-/// Returns the entered directory, its lock, and the network that it holds.
+/// Returns the entered directory, its lock, and its `rendezvous.json`.
 async fn open_directory(
     request: &LaunchRequest,
-) -> Result<(DataDir, &'static DirectoryLock, Option<SpreadNetwork>)> {
+) -> Result<(DataDir, &'static DirectoryLock, RendezvousFile)> {
     let path = request.data_dir.get_path().display();
     request
         .data_dir
@@ -119,30 +123,32 @@ async fn open_directory(
     let data_dir = request.data_dir.enter_directory()?;
     set_expired_lease(request.expired_lease.clone());
     let lock = acquire_lock(&data_dir).await?;
-    let file = RendezvousFile::read_from(&data_dir)?;
-    if file.is_none() {
-        data_dir.check_unused()?;
-        write_rendezvous_file(&data_dir, request, None)?;
-    }
+    let file = match RendezvousFile::read_from(&data_dir)? {
+        Some(file) => file,
+        None => {
+            data_dir.check_unused().and_then(|()| write_rendezvous_file(&data_dir, request, None, true))?
+        }
+    };
     lock.record_owner(&data_dir)?;
     rustix::stdio::dup2_stderr(open_log(&data_dir.get_supervisor_log_path())?)?;
     // Clients take the file's presence as readiness.
     remove_file(&data_dir.get_descriptor_path())?;
-    Ok((data_dir, lock, file.and_then(|file| file.network)))
+    Ok((data_dir, lock, file))
 }
 
-/// Returns `network` again.
 fn write_rendezvous_file(
     data_dir: &DataDir,
     request: &LaunchRequest,
     network: Option<SpreadNetwork>,
-) -> Result<Option<SpreadNetwork>> {
+    is_unstarted: bool,
+) -> Result<RendezvousFile> {
     let file = RendezvousFile {
         format_version: FORMAT_VERSION,
         has_launcher: request.machines.launcher.is_some(),
+        is_unstarted,
         network,
     };
-    write_json_durably(&data_dir.get_rendezvous_path(), &file).map(|()| file.network)
+    write_json_durably(&data_dir.get_rendezvous_path(), &file).map(|()| file)
 }
 
 /// Takes the port and the directory, and returns the network that is stored there.
@@ -164,7 +170,7 @@ async fn prepare_rendezvous(request: LaunchRequest) -> Result<(Rendezvous, Optio
     };
     let listener = bind_listener(&address).with_context(|| format!("cannot listen on {address}"))?;
     address.port = listener.local_addr()?.port();
-    let (data_dir, lock, network) = open_directory(&request).await?;
+    let (data_dir, lock, RendezvousFile { network, is_unstarted, .. }) = open_directory(&request).await?;
     let placement = match &network {
         Some(network) => network.settings.placement.clone(),
         None => {
@@ -177,10 +183,22 @@ async fn prepare_rendezvous(request: LaunchRequest) -> Result<(Rendezvous, Optio
     let server = Arc::new(Server::new(token, placement.hosts.len(), port_count));
     tokio::spawn(Arc::clone(&server).accept_connections(listener));
     let has_network = network.is_some();
-    Ok((Rendezvous { request, data_dir, lock, address, server, job, has_network, descriptor: None }, network))
+    let is_unstarted = is_unstarted || !has_network;
+    let rendezvous = Rendezvous {
+        request,
+        data_dir,
+        lock,
+        address,
+        server,
+        job,
+        has_network,
+        is_unstarted,
+        descriptor: None,
+    };
+    Ok((rendezvous, network))
 }
 
-fn format_list<'a>(items: impl IntoIterator<Item = &'a String>) -> String {
+pub(crate) fn format_list<'a>(items: impl IntoIterator<Item = &'a String>) -> String {
     let items = Vec::from_iter(items.into_iter().map(String::as_str));
     let suffix = if items.len() > MAX_LISTED_COUNT { "; ..." } else { "" };
     items[..items.len().min(MAX_LISTED_COUNT)].join("; ") + suffix
@@ -270,28 +288,82 @@ impl Rendezvous {
                 self.create_network()?
             }
         };
-        let descriptor = self.start_machines(network, is_new)?;
-        // The network becomes ready without a machine that is lost meanwhile.
-        let is_started = |machine: &JoinedMachine| machine.state == MachineState::Started;
+        let (network, descriptor) = self.prepare_machines(network, is_new)?;
+        if !is_new {
+            self.wait_for_stored_machines(&network).await?;
+        }
+        self.start_machines(&network).await?;
+        tracing::info!("the machines have started");
+        let initial_state = wait_until_ready(&descriptor).await?;
+        self.record_start(&network)?;
+        tracing::info!("the network is ready");
+        Ok(LaunchResponse { descriptor, initial_state, restore_summary: None })
+    }
+
+    /// Fails if too many of the machines that join have no data.
+    async fn wait_for_stored_machines(&self, network: &Arc<RunningNetwork>) -> Result<()> {
+        self.server.phase.send_replace(ServerPhase::Resuming(Arc::clone(network)));
+        let check_data = |table: &MachineTable| {
+            let empty =
+                table.machines.iter().filter(|(_, machine)| machine.is_connected && machine.needs_share);
+            network.check_replacements(&Vec::from_iter(empty.map(|(host, _)| host.clone())))
+        };
         let mut tables = self.server.table.subscribe();
-        let start = tables.wait_for(|table| table.machines.values().all(is_started));
-        if timeout(self.get_join_timeout(), start).await.is_err() {
-            let table = self.server.table.borrow();
-            let hosts = Vec::from_iter(
-                table.machines.iter().filter(|(_, machine)| !is_started(machine)).map(|(host, _)| host),
-            );
+        let join = tables.wait_for(|table| table.machines.values().all(|machine| machine.is_connected));
+        // `start_machines` names the missing ones.
+        let _ = timeout(self.get_join_timeout(), join).await.map(drop);
+        check_data(&self.server.table.borrow())
+    }
+
+    /// The network becomes ready without a minority of the machines that is missing, or is lost meanwhile.
+    async fn start_machines(&self, network: &Arc<RunningNetwork>) -> Result<()> {
+        let list_hosts = |table: &MachineTable, is_started: bool| {
+            let machines = table.machines.iter();
+            let selected =
+                machines.filter(|(_, machine)| (machine.state == MachineState::Started) == is_started);
+            Vec::from_iter(selected.map(|(host, _)| host.clone()))
+        };
+        let mut tables = self.server.table.subscribe();
+        let absent_hosts = BTreeSet::from_iter(
+            tables
+                .borrow()
+                .machines
+                .iter()
+                .filter(|(_, machine)| !machine.is_connected)
+                .map(|(host, _)| host.clone()),
+        );
+        self.server.phase.send_replace(ServerPhase::Running(Arc::clone(network)));
+        let deadline = Instant::now() + self.get_join_timeout();
+        let has_quorum = |table: &MachineTable| {
+            network.count_validators(&list_hosts(table, true)) >= network.network.settings.get_quorum()
+        };
+        let is_complete =
+            |table: &MachineTable| list_hosts(table, false).iter().all(|host| absent_hosts.contains(host));
+        let quorum = tables.wait_for(|table| has_quorum(table) || is_complete(table));
+        let _ = timeout_at(deadline, quorum).await.map(drop);
+        if has_quorum(&tables.borrow()) {
+            self.record_start(network)?;
+        }
+        let _ = timeout_at(deadline, tables.wait_for(is_complete)).await.map(drop);
+        let (hosts, machine_count) = (list_hosts(&tables.borrow(), false), tables.borrow().machines.len());
+        if !hosts.is_empty() {
             let problem = format!(
                 "{} of {machine_count} machines have not started: {}",
                 hosts.len(),
-                format_list(hosts.clone())
+                format_list(&hosts)
             );
-            ensure!(2 * hosts.len() < machine_count.into(), problem);
+            ensure!(2 * hosts.len() < machine_count, problem);
             send_notice(format!("warning: {problem}"));
         }
-        tracing::info!("the machines have started");
-        let initial_state = wait_until_ready(&descriptor).await?;
-        tracing::info!("the network is ready");
-        Ok(LaunchResponse { descriptor, initial_state, restore_summary: None })
+        Ok(())
+    }
+
+    /// From here on, no machine gets a share for a first launch.
+    fn record_start(&self, network: &RunningNetwork) -> Result<()> {
+        if !network.has_started.swap(true, Ordering::Relaxed) {
+            write_rendezvous_file(&self.data_dir, &self.request, Some(network.network.clone()), false)?;
+        }
+        Ok(())
     }
 
     fn get_join_timeout(&self) -> Duration {
@@ -333,7 +405,7 @@ impl Rendezvous {
         )
     }
 
-    /// It does not yield, so no machine leaves the table before `start_machines`.
+    /// It does not yield, so no machine leaves the table before `prepare_machines`.
     fn create_network(&mut self) -> Result<SpreadNetwork> {
         let LaunchRequest { machines, scenario, port, access, source, has_seed, .. } = &self.request;
         tracing::info!("all machines have joined");
@@ -356,13 +428,17 @@ impl Rendezvous {
             None => SpreadNetwork::generate_network(settings, *has_seed),
         };
         network.list_warnings().into_iter().for_each(|warning| send_notice(format!("warning: {warning}")));
-        let network = write_rendezvous_file(&self.data_dir, &self.request, Some(network))?;
+        let file = write_rendezvous_file(&self.data_dir, &self.request, Some(network), true)?;
         self.has_network = true;
-        Ok(network.expect("it was passed in"))
+        Ok(file.network.expect("it was passed in"))
     }
 
-    /// Returns the descriptor for clients.
-    fn start_machines(&self, network: SpreadNetwork, is_new: bool) -> Result<NetworkDescriptor> {
+    /// Also returns the descriptor for clients.
+    fn prepare_machines(
+        &self,
+        network: SpreadNetwork,
+        is_new: bool,
+    ) -> Result<(Arc<RunningNetwork>, NetworkDescriptor)> {
         let (mut descriptor, mut settings) = (network.create_descriptor(), network.settings.clone());
         settings.apply_launch_options(self.request.port, &self.request.access)?;
         // That machine is the first controller, so it need not forward the clients' requests.
@@ -382,16 +458,20 @@ impl Rendezvous {
             }
         });
         let restored_dir = self.data_dir.get_restored_machine_dir();
-        self.server.phase.send_replace(ServerPhase::Running(Arc::new(RunningNetwork {
-            network,
-            share_template,
-            restored_dir,
-            pending_controller,
-        })));
-        Ok(descriptor)
+        let has_started = (!self.is_unstarted).into();
+        Ok((
+            Arc::new(RunningNetwork {
+                network,
+                share_template,
+                restored_dir,
+                pending_controller,
+                has_started,
+            }),
+            descriptor,
+        ))
     }
 
-    /// A machine that does not confirm its stop in time stops by itself, once it finds the rendezvous gone.
+    /// A machine that does not confirm its stop in time stops by itself after its `--orphan-timeout`, and keeps its data.
     async fn stop_network(mut self, failure: Option<String>) -> Result<()> {
         self.server.phase.send_replace(ServerPhase::Stopping { failure });
         let mut tables = self.server.table.subscribe();

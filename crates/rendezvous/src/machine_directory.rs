@@ -9,6 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use wildgate_control::NetworkDescriptor;
 use wildgate_control::addresses::derive_instance_id;
+use wildgate_control::history::MachineHistory;
 use wildgate_control::lock::wait_for_killed_processes;
 use wildgate_control::settings::Settings;
 use wildgate_directory::data_dir::{
@@ -155,8 +156,17 @@ impl MachineDirectory {
         file.write_all(bytes).with_context(|| format!("cannot write {}", path.display()))
     }
 
+    /// Call it before the supervisor starts.
+    pub fn complete_share(&mut self, is_replacement: bool) -> Result<()> {
+        self.close_file()?;
+        if is_replacement {
+            MachineHistory { has_predecessor: true, ..MachineHistory::new() }.write_to(&self.data_dir)?;
+        }
+        Ok(())
+    }
+
     /// Makes the restored files durable.
-    pub fn close_file(&mut self) -> Result<()> {
+    fn close_file(&mut self) -> Result<()> {
         let Some((relative_path, file)) = self.open_file.take() else { return Ok(()) };
         let path = self.data_dir.get_path().join(relative_path);
         (file.sync_all().and_then(|()| wildgate_directory::data_dir::sync_parent_directories(&path)))

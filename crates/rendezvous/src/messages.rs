@@ -32,14 +32,15 @@ pub(crate) struct Assignment {
 pub(crate) enum RendezvousMessage {
     /// The machine may not join, for this reason. Its encoding must stay the same in all releases.
     Refusal(String),
-    /// Answers `Hello`. The machine reserves `port_count` ports.
-    Offer { port_count: u16, assignment: Option<Assignment> },
+    /// Answers `Hello`. The machine reserves `port_count` ports. `launch_id` is random for each rendezvous process.
+    Offer { port_count: u16, launch_id: u64, assignment: Option<Assignment> },
     /// Only for a machine that `needs_share`, and once all have joined.
     Share(Share),
     /// Follows `Share` in a network from `--from`. `path` is relative to the data directory, and `bytes` are appended.
     FileChunk { path: String, bytes: Vec<u8> },
     /// With `awaits_controller`, the machine that becomes the controller starts within `CONTROLLER_START_TIMEOUT`.
-    Start { awaits_controller: bool },
+    /// With `is_replacement`, the share takes the place of a directory that may have run.
+    Start { awaits_controller: bool, is_replacement: bool },
     /// Possible at any time. The machine closes the connection once its processes have exited.
     Stop { failure: Option<String> },
 }

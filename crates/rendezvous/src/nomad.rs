@@ -99,12 +99,15 @@ impl NomadJob {
         let options = &request.machines;
         let validator_count = u32::from(request.scenario.get_node_count(Role::Validator));
         let validator_count = validator_count.div_ceil(options.split_machine_count().0.try_into()?);
+        // A task's data ends with its job, so that of a lasting network must not end with the rendezvous.
+        let orphan_timeout = if request.is_temporary { "1m" } else { "87600h" };
         let arguments = [
             "join",
             &format!("--rendezvous={address}"),
             "--host=${attr.unique.network.ip-address}",
             "--data-dir=${NOMAD_TASK_DIR}/data",
             &format!("--join-timeout={}ms", join_timeout.as_millis()),
+            &format!("--orphan-timeout={orphan_timeout}"),
         ];
         Ok(json!({
             "Name": TASK_NAME,

@@ -5,17 +5,21 @@ use std::io::Read;
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::time::timeout;
+use wildgate_control::Role;
 use wildgate_control::placement::parse_loopback_address;
+use wildgate_control::settings::Settings;
 use wildgate_control::spread_network::SpreadNetwork;
 use wildgate_scenario::parse_host;
 
 use crate::channel::{Channel, ChannelError, SILENCE_TIMEOUT};
+use crate::launch::format_list;
 use crate::messages::{
     Assignment, CONTROLLER_START_TIMEOUT, Hello, MachineMessage, RendezvousMessage, format_version,
 };
@@ -42,6 +46,7 @@ pub(crate) enum MachineState {
 pub(crate) struct JoinedMachine {
     pub base_port: u16,
     pub core_count: u16,
+    pub needs_share: bool,
     pub state: MachineState,
     pub is_connected: bool,
 }
@@ -62,13 +67,19 @@ pub(crate) struct RunningNetwork {
     /// The host of the first controller of a new network, until it starts. It starts last, so that one election reaches
     /// all machines, and each knows that it has missed no receipt.
     pub pending_controller: watch::Sender<Option<String>>,
+    /// Whether the network may have confirmed records, so that each further share replaces a directory.
+    pub has_started: AtomicBool,
 }
 
 #[derive(Clone)]
 pub(crate) enum ServerPhase {
     Gathering,
+    /// The machines of a stored network join. None starts before all have stopped their earlier launch and shown their data.
+    Resuming(Arc<RunningNetwork>),
     Running(Arc<RunningNetwork>),
-    Stopping { failure: Option<String> },
+    Stopping {
+        failure: Option<String>,
+    },
 }
 
 pub(crate) struct Server {
@@ -76,6 +87,7 @@ pub(crate) struct Server {
     machine_count: usize,
     /// The ports of the fullest machine.
     port_count: u16,
+    launch_id: u64,
     guess_lock: Mutex<()>,
     pub table: watch::Sender<MachineTable>,
     pub phase: watch::Sender<ServerPhase>,
@@ -88,6 +100,28 @@ impl RunningNetwork {
             .iter()
             .position(|other| other == host)
             .with_context(|| format!("the network has no machine {host}"))
+    }
+
+    /// The validators that run on `hosts`, which are machines of this network.
+    pub fn count_validators<'a>(&self, hosts: impl IntoIterator<Item = &'a String>) -> usize {
+        let Settings { placement, scenario, .. } = &self.network.settings;
+        let machines = hosts.into_iter().filter_map(|host| self.find_machine(host).ok());
+        machines
+            .map(|machine| placement.count_validators(machine, scenario.get_node_count(Role::Validator)))
+            .sum()
+    }
+
+    /// Fails if the network has started, and does not tolerate the loss of the directories of `hosts`.
+    pub fn check_replacements(&self, hosts: &[String]) -> Result<()> {
+        let (count, limit) = (self.count_validators(hosts), self.network.settings.scenario.get_fault_limit());
+        ensure!(
+            !self.has_started.load(Ordering::Relaxed) || count <= limit.into(),
+            "the network cannot recover: {count} validators have no data in the --data-dir of `join` on {}, and it \
+             tolerates at most {limit}; run `join` with the directories that have run, or start a new network with \
+             --from SNAPSHOT and another --data-dir",
+            format_list(hosts)
+        );
+        Ok(())
     }
 
     fn get_assignment(&self, host: &str) -> Result<Assignment> {
@@ -119,7 +153,15 @@ impl RunningNetwork {
 impl Server {
     pub fn new(token: String, machine_count: usize, port_count: u16) -> Self {
         let (table, phase) = (watch::Sender::default(), watch::Sender::new(ServerPhase::Gathering));
-        Self { token, machine_count, port_count, guess_lock: Mutex::new(()), table, phase }
+        Self {
+            token,
+            machine_count,
+            port_count,
+            launch_id: rand::random(),
+            guess_lock: Mutex::new(()),
+            table,
+            phase,
+        }
     }
 
     /// Never returns.
@@ -213,13 +255,16 @@ impl Server {
         let phase = self.phase.borrow().clone();
         let assignment = match phase {
             ServerPhase::Gathering => None,
-            ServerPhase::Running(network) => Some(network.get_assignment(host)?),
+            ServerPhase::Resuming(network) | ServerPhase::Running(network) => {
+                Some(network.get_assignment(host)?)
+            }
             ServerPhase::Stopping { failure } => {
                 channel.send_message(&RendezvousMessage::Stop { failure }).await?;
                 return Ok(None);
             }
         };
-        channel.send_message(&RendezvousMessage::Offer { port_count: self.port_count, assignment }).await?;
+        let (port_count, launch_id) = (self.port_count, self.launch_id);
+        channel.send_message(&RendezvousMessage::Offer { port_count, launch_id, assignment }).await?;
         let (base_port, core_count, needs_share) = match channel.receive_message().await? {
             MachineMessage::Join { base_port, core_count, needs_share } => {
                 (base_port, core_count, needs_share)
@@ -231,8 +276,13 @@ impl Server {
             _ => bail!(ChannelError::InvalidMessage),
         };
         self.check_vacancy(host)?;
-        let machine =
-            JoinedMachine { base_port, core_count, state: MachineState::Joined, is_connected: true };
+        let machine = JoinedMachine {
+            base_port,
+            core_count,
+            needs_share,
+            state: MachineState::Joined,
+            is_connected: true,
+        };
         self.table.send_modify(|table| drop(table.machines.insert(host.clone(), machine)));
         Ok(Some(needs_share))
     }
@@ -286,16 +336,19 @@ impl Server {
         needs_share: bool,
     ) -> Result<()> {
         let message = match phase {
-            ServerPhase::Gathering => return Ok(()),
+            ServerPhase::Gathering | ServerPhase::Resuming(_) => return Ok(()),
             ServerPhase::Running(network) => {
+                let is_replacement = needs_share && network.has_started.load(Ordering::Relaxed);
                 if needs_share {
+                    network.check_replacements(&[host.to_owned()])?;
                     network.send_share(channel, host).await?;
                 }
                 if network.pending_controller.borrow().as_deref() == Some(host) {
                     self.wait_for_other_machines(host).await;
                     network.pending_controller.send_replace(None);
                 }
-                RendezvousMessage::Start { awaits_controller: network.pending_controller.borrow().is_some() }
+                let awaits_controller = network.pending_controller.borrow().is_some();
+                RendezvousMessage::Start { awaits_controller, is_replacement }
             }
             ServerPhase::Stopping { failure } => RendezvousMessage::Stop { failure },
         };

@@ -73,7 +73,7 @@ class Fleet:
         self.stack, self.directory, self.hosts, self.command_count = stack, directory / f"fleet{index}", hosts, 0
         self.directory.mkdir()
         self.rendezvous = f"{BRIDGE_ADDRESSES[0] if hosts else format_loopback_host(250)}:{7300 + index}"
-        self.environment = {TOKEN_VARIABLE: "token"}
+        self.environment = {TOKEN_VARIABLE: "0123456789abcdef"}
 
     @classmethod
     def create_with_namespaces(cls, stack, directory, machine_count):

@@ -181,7 +181,7 @@ impl Supervisor {
         if state.replica.is_voter && state.history.is_replacement.is_none() {
             tracing::info!(generation = voter.generation, "the other machines have admitted this one");
             (state.history.is_replacement, state.is_history_stored) =
-                (Some(voter.generation > Some(0)), false);
+                (Some(voter.generation > Some(0) || state.history.has_predecessor), false);
         }
         if version > std::mem::replace(&mut state.replica.installed_version, version) {
             state.is_history_stored &= std::mem::take(&mut state.history.first_incarnations).is_empty();
