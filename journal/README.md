@@ -161,6 +161,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [simulator-cpu-model](simulator-cpu-model.md): The simulator's CPU model against real runs
 - [history-check](history-check.md): Checking a recorded history with independent code
 - [audit-and-export-format](audit-and-export-format.md): What an export is, and what the audit reads
+- [export-checkpoints](export-checkpoints.md): Proving the checkpoint of an export
 - [bench-design](bench-design.md): How `bench` generates and checks load
 - [fuzzing-and-review](fuzzing-and-review.md): Fuzzing the decoders, and what reading found instead
 - [test-queue](test-queue.md): One queue for all tests, with weights, seeds and kept failures

@@ -11,11 +11,13 @@ use serde_json::Value;
 use wildgate_api::{Draw, DrawStatus, HeightSummary};
 use wildgate_types::limits::{MAX_BLOCK_BATCH_COUNT, MAX_FORCED_OUTCOME_BYTES};
 use wildgate_types::{
-    Block, ByteArray, CommitProof, Digest, FormatVersion, Genesis, Height, Position, Round,
+    Block, ByteArray, CommitProof, Digest, Ed25519Signature, FormatVersion, Genesis, Height, Position, Round,
 };
 
 /// The `format_version` of an export that starts at a checkpoint. Any other has that of its genesis, which stays far below.
-pub const CHECKPOINT_EXPORT_VERSION: u32 = 100;
+pub const CHECKPOINT_EXPORT_VERSION: u32 = 101;
+/// The same without a `CheckpointSignature`, as release 0.5.0 wrote it.
+pub const UNSIGNED_CHECKPOINT_EXPORT_VERSION: u32 = 100;
 
 /// As in `\u0000`.
 const MAX_JSON_BYTES_PER_BYTE: usize = 6;
@@ -30,7 +32,7 @@ const MAX_FORCED_JSON_BYTES: usize =
 #[allow(clippy::large_enum_variant, reason = "one line exists at a time")]
 pub enum ChainLine<'a> {
     Header {
-        /// That of `genesis`, or `CHECKPOINT_EXPORT_VERSION`.
+        /// That of `genesis`, or a version with a checkpoint.
         format_version: u32,
         network_id: Digest,
         genesis: Cow<'a, Genesis>,
@@ -39,6 +41,9 @@ pub enum ChainLine<'a> {
     Checkpoint {
         #[serde(with = "hex")]
         part: Vec<u8>,
+    },
+    CheckpointSignature {
+        signature: Ed25519Signature,
     },
     /// `proof` is null if nothing is committed.
     Commit {

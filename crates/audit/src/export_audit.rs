@@ -11,11 +11,15 @@ use wildgate_types::{Block, Digest, FormatVersion, GENESIS_FORMAT_VERSION, Heigh
 
 use crate::chain::{ChainCounts, VerifiedChain, verify_genesis};
 use crate::export::{
-    CHECKPOINT_EXPORT_VERSION, ChainLine, LineReader, convert_to_json, parse_canonical_line,
+    CHECKPOINT_EXPORT_VERSION, ChainLine, LineReader, UNSIGNED_CHECKPOINT_EXPORT_VERSION, convert_to_json,
+    parse_canonical_line,
 };
+use crate::export_checkpoint::{get_auditor, verify_checkpoint};
 use crate::export_records::verify_records;
 use crate::report::AuditError;
 use crate::{AuditReport, Promise, Verdict};
+
+const CHECKPOINT_VERSIONS: [u32; 2] = [UNSIGNED_CHECKPOINT_EXPORT_VERSION, CHECKPOINT_EXPORT_VERSION];
 
 /// An export holds neither shards nor idempotency keys.
 const PROMISES: [Promise; 6] = [
@@ -34,11 +38,12 @@ pub fn audit_export(input: impl BufRead, expected_network_id: Option<Digest>) ->
     let header = read_header(&mut reader)?;
     AuditReport::collect_verdicts(&PROMISES, |report| {
         let create_violation = |detail| AuditError::Violation(Promise::Saved, detail);
-        let (has_checkpoint, network_id, genesis) = match parse_canonical_line(&header) {
+        let (version, network_id, genesis) = match parse_canonical_line(&header) {
             Ok(ChainLine::Header { format_version, network_id, genesis })
-                if [genesis.format_version, CHECKPOINT_EXPORT_VERSION].contains(&format_version) =>
+                if format_version == genesis.format_version
+                    || CHECKPOINT_VERSIONS.contains(&format_version) =>
             {
-                (format_version == CHECKPOINT_EXPORT_VERSION, network_id, genesis.into_owned())
+                (format_version, network_id, genesis.into_owned())
             }
             result => return Err(create_violation(describe_unexpected(1, "the header", result.err()))),
         };
@@ -53,27 +58,36 @@ pub fn audit_export(input: impl BufRead, expected_network_id: Option<Digest>) ->
         }
         let committee = verify_genesis(genesis)?;
         reader.allows_forced_outcomes = committee.get_parameters().allow_forced_draws;
-        let mut checkpoint = has_checkpoint.then(Vec::new);
+        let (mut checkpoint, mut signature) = (CHECKPOINT_VERSIONS.contains(&version).then(Vec::new), None);
         let proof = loop {
+            let lacks_signature = version == CHECKPOINT_EXPORT_VERSION && signature.is_none();
+            let expected = if lacks_signature { "the checkpoint's signature" } else { "the commit proof" };
             let select_content = |line| match (line, &mut checkpoint) {
-                (ChainLine::Commit { proof }, _) => Some(Some(proof)),
-                (ChainLine::Checkpoint { part }, Some(checkpoint)) => {
+                (ChainLine::Commit { proof }, _) if !lacks_signature => Some(Some(proof)),
+                (ChainLine::Checkpoint { part }, Some(checkpoint)) if signature.is_none() => {
                     checkpoint.extend(part);
+                    Some(None)
+                }
+                (ChainLine::CheckpointSignature { signature: value }, _) if lacks_signature => {
+                    signature = Some(value);
                     Some(None)
                 }
                 _ => None,
             };
-            if let Some(proof) =
-                read_chain_line(&mut reader, Promise::Saved, "the commit proof", select_content)?
-            {
+            if let Some(proof) = read_chain_line(&mut reader, Promise::Saved, expected, select_content)? {
                 break proof;
             }
         };
-        let chain = VerifiedChain::new(&committee, checkpoint.as_deref(), ChainCounts::default())
-            .map_err(|error| create_violation(format!("{error:#}")))?;
-        if let height @ Height(1..) = chain.get_start_height() {
+        if let Some(checkpoint) = &checkpoint {
+            verify_checkpoint(&committee, checkpoint, signature.as_ref())
+                .map_err(|error| create_violation(format!("the checkpoint is invalid: {error:#}")))?;
+        }
+        let chain = VerifiedChain::new(&committee, checkpoint.as_deref(), ChainCounts::default())?;
+        if signature.is_some() {
             report.notes.push(format!(
-                "the export starts after height {height}, and no block proves the beacon rounds and cutoffs that it states up to there"
+                "the export starts after height {}, from a checkpoint that writer {} has signed",
+                chain.get_start_height(),
+                get_auditor(&committee)
             ));
         }
         let read_block = |height| read_height(&mut reader, height);
@@ -96,6 +110,16 @@ pub fn audit_export(input: impl BufRead, expected_network_id: Option<Digest>) ->
             );
             report.set_verdict(Promise::Integrity, Verdict::Inconclusive, detail);
         }
+        if version == UNSIGNED_CHECKPOINT_EXPORT_VERSION {
+            let detail = format!(
+                "the checkpoint at height {} has no signature, and decides the later beacon states, leaders and \
+                 `late` flags; repeat `wildgate export` with this release",
+                chain.get_start_height()
+            );
+            for promise in [Promise::Beacon, Promise::Leaders, Promise::Draws] {
+                report.set_verdict(promise, Verdict::Inconclusive, detail.clone());
+            }
+        }
         Ok(())
     })
 }
@@ -113,8 +137,8 @@ fn read_header(reader: &mut LineReader<impl BufRead>) -> anyhow::Result<Vec<u8>>
     let VersionLine::Header { format_version } =
         serde_json::from_slice(line).context("the first line is not the header of a Wildgate export")?;
     ensure!(
-        FormatVersion::from_repr(format_version).is_some() || format_version == CHECKPOINT_EXPORT_VERSION,
-        "the export's format_version is {format_version}; this release reads versions 1 to {GENESIS_FORMAT_VERSION} and {CHECKPOINT_EXPORT_VERSION}"
+        FormatVersion::from_repr(format_version).is_some() || CHECKPOINT_VERSIONS.contains(&format_version),
+        "the export's format_version is {format_version}; this release reads versions 1 to {GENESIS_FORMAT_VERSION}, {UNSIGNED_CHECKPOINT_EXPORT_VERSION} and {CHECKPOINT_EXPORT_VERSION}"
     );
     Ok(line.to_vec())
 }

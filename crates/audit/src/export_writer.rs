@@ -6,11 +6,14 @@ use std::ops::Range;
 
 use anyhow::Context;
 use rayon::prelude::*;
+use wildgate_control::DataDir;
 use wildgate_payload::DecodedBatch;
+use wildgate_types::Committee;
 use wildgate_types::merkle::hash_leaf;
 
 use crate::chain::VerifiedChain;
-use crate::export::{ChainLine, RecordLine, RecordTag, append_line, get_checksum};
+use crate::export::{CHECKPOINT_EXPORT_VERSION, ChainLine, RecordLine, RecordTag, append_line, get_checksum};
+use crate::export_checkpoint::build_checkpoint_lines;
 use crate::records::{CHUNK_BYTES, LocatedBatch, WINDOW_CHUNK_COUNT};
 use crate::report::AuditError;
 
@@ -34,6 +37,28 @@ impl ExportWriter<'_> {
             append_line(&mut text, line);
         }
         self.write_text(&text)
+    }
+
+    /// Writes the lines before the commit proof. A key of `data_dir` signs `checkpoint`.
+    pub fn write_header(
+        &mut self,
+        committee: &Committee,
+        data_dir: &DataDir,
+        checkpoint: Option<&[u8]>,
+    ) -> Result<(), AuditError> {
+        if self.0.is_none() {
+            return Ok(());
+        }
+        let genesis = committee.get_genesis();
+        let mut lines = vec![ChainLine::Header {
+            format_version: checkpoint.map_or(genesis.format_version, |_| CHECKPOINT_EXPORT_VERSION),
+            network_id: committee.get_network_id(),
+            genesis: Cow::Borrowed(genesis),
+        }];
+        if let Some(checkpoint) = checkpoint {
+            lines.extend(build_checkpoint_lines(committee, data_dir, checkpoint)?);
+        }
+        lines.iter().try_for_each(|line| self.write_line(line))
     }
 
     pub fn write_records(

@@ -13,6 +13,7 @@ mod chain;
 mod confirmations;
 mod export;
 mod export_audit;
+mod export_checkpoint;
 mod export_records;
 mod export_writer;
 mod hostile_validators;

@@ -10,12 +10,12 @@ use wildgate_control::lock::is_running;
 use wildgate_control::retention::RetentionIndex;
 use wildgate_control::{ConfirmedBlock, DataDir, NetworkDescriptor};
 use wildgate_types::counts::{format_batch_count, format_count};
-use wildgate_types::{CHECKPOINT_PART_BYTES, CommitProof, Committee, Height, ValidatorIndex};
+use wildgate_types::{CommitProof, Committee, Height, ValidatorIndex};
 
 use crate::app_findings::read_finding_settings;
 use crate::chain::{VerifiedChain, verify_genesis};
 use crate::confirmations::{check_confirmations, fetch_confirmations, read_history};
-use crate::export::{CHECKPOINT_EXPORT_VERSION, ChainLine};
+use crate::export::ChainLine;
 use crate::export_writer::ExportWriter;
 use crate::hostile_validators::list_hostile_validators;
 use crate::local_logs::LocalLogs;
@@ -123,6 +123,7 @@ fn audit_network(
                 "heights 1 to {audited_height} were audited before `retain` removed their shards"
             ));
         }
+        output.write_header(&committee, &data_dir, prefix.checkpoint.as_deref())?;
         let chain = verify_chain(&committee, logs.as_ref(), &prefix, logs.get_proof().as_ref(), &mut output)?;
         chain.add_to_report(report, Some(&hostile));
         report.set_verdict(Promise::Agreement, Verdict::Passed, compare_heads(&chain, logs.get_heads())?);
@@ -210,17 +211,6 @@ pub(crate) fn verify_chain(
     proof: Option<&CommitProof>,
     output: &mut ExportWriter,
 ) -> Result<VerifiedChain, AuditError> {
-    output.write_line(&ChainLine::Header {
-        format_version: match prefix.checkpoint {
-            Some(_) => CHECKPOINT_EXPORT_VERSION,
-            None => committee.get_genesis().format_version,
-        },
-        network_id: committee.get_network_id(),
-        genesis: Cow::Borrowed(committee.get_genesis()),
-    })?;
-    for part in prefix.checkpoint.iter().flat_map(|checkpoint| checkpoint.chunks(CHECKPOINT_PART_BYTES)) {
-        output.write_line(&ChainLine::Checkpoint { part: part.to_vec() })?;
-    }
     output.write_line(&ChainLine::Commit { proof: proof.map(Cow::Borrowed) })?;
     prefix.start_chain(committee)?.verify_blocks(
         proof,

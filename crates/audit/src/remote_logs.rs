@@ -14,10 +14,10 @@ use wildgate_directives::NodeFaults;
 use wildgate_shards::ShardFetcher;
 use wildgate_transport::{EventReceiver, Transport, TransportEvent};
 use wildgate_types::{
-    Blob, Block, CommitProof, Committee, Height, Message, Peer, ProducerId, Progress, SyncInfo,
-    ValidatorIndex,
+    Blob, Block, CommitProof, Committee, Height, Message, Peer, Progress, SyncInfo, ValidatorIndex,
 };
 
+use crate::export_checkpoint::get_auditor;
 use crate::network_logs::{Head, NetworkLogs};
 use crate::receipt_height::{PROOF_TIMEOUT, fetch_gateway_heights};
 use crate::report::AuditError;
@@ -213,7 +213,7 @@ impl RemoteLogs {
         notes: &mut Vec<String>,
     ) -> Result<Self, AuditError> {
         let gateways = fetch_gateway_heights(data_dir.get_path(), descriptor)?;
-        let identity = Peer::Producer(ProducerId(committee.get_genesis().writers.len() as u16 - 1));
+        let identity = Peer::Producer(get_auditor(committee));
         let (keys, addresses) =
             (KeyFile::read_from(&data_dir.get_key_path(identity))?.keys, descriptor.build_address_book());
         let lease = AuditLease::new(ControlClient::new(descriptor)?)?;

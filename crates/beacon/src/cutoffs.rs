@@ -8,7 +8,9 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wildgate_types::{BatchHeader, Cutoff, DrawNotice, PageStore, PagedMap, Position, ProducerId, Round};
+use wildgate_types::{
+    BatchHeader, Cutoff, DrawNotice, Height, PageStore, PagedMap, Position, ProducerId, Round,
+};
 
 use crate::uncovered_batches::{UncoveredBatch, UncoveredBatches};
 
@@ -39,6 +41,13 @@ impl DrawCutoffs {
             uncovered.insert(producer, UncoveredBatches(PagedMap::decode_entries(store.clone(), reader)?));
         }
         Ok(Self { runs, uncovered, store })
+    }
+
+    /// Whether all draws are in the blocks up to `height`, and below `end_position`.
+    pub fn is_within_bounds(&self, height: Height, end_position: Position) -> bool {
+        let mut batches = self.uncovered.values().flat_map(UncoveredBatches::list_descending);
+        self.runs.list_up_to(Position(u64::MAX)).next().is_none_or(|(position, _)| position < end_position)
+            && batches.all(|batch| batch.height <= height && batch.first_position < end_position)
     }
 
     /// Adds a batch whose cutoff is known at its commit.

@@ -60,7 +60,15 @@ pub(crate) fn verify_entries_given(
     };
     let claims: Vec<_> =
         entries.iter().map(|entry| (entry.round, entry.group_signature)).filter(is_unknown).collect();
-    find_false_claim(committee, &claims)
+    verify_claims(committee, &claims)
+}
+
+/// Verifies that each signature is the group's on its round.
+pub(crate) fn verify_claims(
+    committee: &Committee,
+    claims: &[(Round, BlsSignature)],
+) -> Result<(), EntryError> {
+    find_false_claim(committee, claims)
         .map_or(Ok(()), |index| Err(EntryError::GroupSignature { round: claims[index].0 }))
 }
 

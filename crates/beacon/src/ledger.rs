@@ -12,10 +12,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use wildgate_types::{
     BeaconEntry, Block, BlsSignature, Committee, Digest, ForcedOutcome, FormatVersion, Height, OperatorIndex,
-    PageStore, PagedMap, Parameters, Position, Round, compute_beacon_value,
+    PageStore, PagedMap, Parameters, Position, Round, check_decoded_field, compute_beacon_value,
 };
 
 use crate::cutoffs::DrawCutoffs;
+use crate::entry::{EntryError, verify_claims};
 use crate::forcing::ForcedOutcomes;
 use crate::uncovered_batches::UncoveredBatch;
 use crate::{ChainClock, MAX_AGE_PERIOD_COUNT, RoundPolicy, is_timely};
@@ -121,6 +122,34 @@ impl BeaconLedger {
             shown_round,
             forced,
         })
+    }
+
+    /// Checks that a decoded ledger states nothing about the blocks after `height` or the records from `end_position`.
+    pub fn check_bounds(&self, height: Height, end_position: Position) -> io::Result<()> {
+        check_decoded_field(
+            "beacon height",
+            self.height == height && self.last_entry_height <= Some(height),
+        )?;
+        let is_earlier_round = |(round, committed): (Round, CommittedRound)| {
+            round == committed.round && Some(committed.height) <= self.last_entry_height
+        };
+        check_decoded_field("beacon rounds", self.rounds.list_entries().all(is_earlier_round))?;
+        let last_transition = self.transitions.list_up_to(Height(u64::MAX)).next().unwrap_or_default();
+        check_decoded_field(
+            "shown round",
+            last_transition.0 <= height && last_transition.1 == self.shown_round,
+        )?;
+        check_decoded_field("cutoffs", self.cutoffs.is_within_bounds(height, end_position))?;
+        let is_permitted = |position| self.parameters.allow_forced_draws && position < &end_position;
+        check_decoded_field("forced outcomes", self.forced.by_position.keys().all(is_permitted))
+    }
+
+    /// Verifies the group signature of every round, for a ledger that was decoded from untrusted bytes.
+    pub fn verify_round_signatures(&self, committee: &Committee) -> Result<(), EntryError> {
+        const CLAIM_COUNT_PER_CHECK: usize = 256;
+        let claims =
+            Vec::from_iter(self.rounds.list_entries().map(|(round, entry)| (round, entry.group_signature)));
+        claims.chunks(CLAIM_COUNT_PER_CHECK).try_for_each(|claims| verify_claims(committee, claims))
     }
 
     /// Takes each committed block, in height order. Its entries must have been verified.

@@ -10,6 +10,7 @@ use wildgate_types::limits::{MAX_BLOCK_BATCH_COUNT, MAX_BLOCK_BEACON_ENTRY_COUNT
 use wildgate_types::{
     BatchError, BatchHeader, BatchNumber, BeaconEntry, Block, Committee, Digest, Epoch, Height, PageStore,
     Position, ProducerId, Rank, Round, Shard, SignedBatchHeader, ValidatorIndex, View, WriterMacKey,
+    check_decoded_field,
 };
 
 use crate::schedule::{Schedule, get_epoch_start, get_schedule_seed};
@@ -108,8 +109,11 @@ impl ChainState {
         store: Option<Arc<dyn PageStore>>,
         reader: &mut impl io::Read,
     ) -> io::Result<Self> {
-        let (height, hash, next_position, cursors) = BorshDeserialize::deserialize_reader(reader)?;
+        let (height, hash, next_position, cursors): (_, _, _, Vec<_>) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        check_decoded_field("count of writers", cursors.len() == committee.get_genesis().writers.len())?;
         let ledger = BeaconLedger::decode_state(&committee, store, reader)?;
+        ledger.check_bounds(height, next_position)?;
         Ok(Self { committee, height, hash, next_position, cursors, ledger })
     }
 

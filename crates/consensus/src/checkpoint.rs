@@ -8,7 +8,9 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wildgate_types::{Block, ChainTotals, CheckpointId, Committee, Height, PageStore, ValidatorIndex};
+use wildgate_types::{
+    Block, ChainTotals, CheckpointId, Committee, Height, PageStore, ValidatorIndex, check_decoded_field,
+};
 
 use crate::chain::ChainState;
 
@@ -42,14 +44,17 @@ impl Checkpoint {
         bytes
     }
 
-    /// `bytes` must be from the node's own log, or match an id that a [`CheckpointTally`] lists.
+    /// Fails if the parts of `bytes` contradict each other. That does not authenticate them: a node takes them only from
+    /// its own log, or if they match an id that a [`CheckpointTally`] lists.
     pub fn decode_state(
         committee: Arc<Committee>,
         store: Option<Arc<dyn PageStore>>,
         mut bytes: &[u8],
     ) -> io::Result<Self> {
         let chain = ChainState::decode_state(committee, store, &mut bytes)?;
-        Ok(Self { chain, totals: ChainTotals::try_from_slice(bytes)? })
+        let totals = ChainTotals::try_from_slice(bytes)?;
+        check_decoded_field("totals", totals.is_consistent(chain.get_height(), chain.get_next_position().0))?;
+        Ok(Self { chain, totals })
     }
 }
 

@@ -39,10 +39,22 @@ impl ChainTotals {
     pub fn append_block(&mut self, block: &Block) {
         assert_eq!(block.get_height(), self.height.get_next(), "blocks are appended in order");
         let draw_count: u64 = block.list_headers().map(|header| u64::from(header.draw_count)).sum();
-        let draw_count = self.get_last_totals().draw_count + draw_count;
+        let draw_count = self.get_last_totals().draw_count.saturating_add(draw_count);
         self.height = block.get_height();
         self.spans.truncate(locate_span(self.height));
         self.spans.push(Totals { record_count: block.get_end_position().0, draw_count });
+    }
+
+    /// Whether a chain of `height` blocks with `record_count` records can have these totals.
+    pub fn is_consistent(&self, height: Height, record_count: u64) -> bool {
+        let is_successor = |previous: &Totals, next: &Totals| {
+            previous.record_count <= next.record_count && previous.draw_count <= next.draw_count
+        };
+        self.height == height
+            && self.spans.len() == locate_span(height) + 1
+            && self.spans[0].record_count == 0
+            && self.spans.is_sorted_by(is_successor)
+            && self.get_record_count() == record_count
     }
 
     pub fn get_height(&self) -> Height {

@@ -91,6 +91,13 @@ pub(crate) fn decode_bounded_list<R: io::Read, T>(
     Ok(elements)
 }
 
+/// Fails with `InvalidData` unless `is_consistent`, which states a rule for the decoded `field`.
+pub fn check_decoded_field(field: &str, is_consistent: bool) -> io::Result<()> {
+    let create_error =
+        || io::Error::new(io::ErrorKind::InvalidData, format!("no chain can give its {field}"));
+    is_consistent.then_some(()).ok_or_else(create_error)
+}
+
 /// Separates the uses of SHA-256, so that a hash or signature of one kind is never valid as another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
 #[strum(serialize_all = "kebab-case", prefix = "wildgate/v1/")]
@@ -106,6 +113,7 @@ pub enum Domain {
     Draw,
     WriterMacKey,
     RelayKey,
+    Checkpoint,
 }
 
 /// SHA-256 of the concatenation of `parts`.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::encode_value;
+use crate::{check_decoded_field, encode_value};
 
 /// A page with this many entries is split in halves. Small in tests, so that they span many pages.
 const SPLIT_ENTRY_COUNT: usize = if cfg!(test) { 4 } else { 64 };
@@ -63,11 +63,14 @@ where
 
     pub fn decode_entries(store: Option<Arc<dyn PageStore>>, reader: &mut impl io::Read) -> io::Result<Self> {
         let (entry_count, mut pages) = (usize::deserialize_reader(reader)?, Vec::new());
+        let mut last_key = None;
         for start in (0..entry_count).step_by(SPLIT_ENTRY_COUNT / 2) {
             let end = entry_count.min(start + SPLIT_ENTRY_COUNT / 2);
             let entries: Vec<(Key, Value)> = (start..end)
                 .map(|_| BorshDeserialize::deserialize_reader(reader))
                 .collect::<io::Result<_>>()?;
+            let is_ascending = entries.iter().all(|(key, _)| last_key.replace(*key) < Some(*key));
+            check_decoded_field("order of keys", is_ascending)?;
             let store = store.as_ref().filter(|_| end < entry_count);
             let location = store.and_then(|store| store.write_page(&encode_value(&entries)));
             pages.push((entries[0].0, location.map_or(Page::Resident(entries), Page::Stored)));
@@ -91,6 +94,11 @@ where
     pub fn get_value(&self, key: Key) -> Option<Value> {
         let entries = self.read_entries(self.count_pages_up_to(key).checked_sub(1)?);
         Some(entries[find_entry(&entries, key).ok()?].1)
+    }
+
+    /// All entries, ascending.
+    pub fn list_entries(&self) -> impl Iterator<Item = (Key, Value)> {
+        (0..self.pages.len()).flat_map(|page_index| self.read_entries(page_index).into_owned())
     }
 
     /// The entries with a key up to `last_key`, descending.

@@ -6,12 +6,18 @@ use serde::{Deserialize, Serialize};
 
 const SEGMENT_BYTES_PER_100_VALIDATORS: u64 = 512 << 20;
 
+fn get_default_segment_bytes() -> u64 {
+    SEGMENT_BYTES_PER_100_VALIDATORS
+}
+
+/// `init` stores it in `settings.json`, so each new field needs a default that is equal on all machines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tuning {
     /// The least time between blocks under sustained load, and the least base timeout.
     pub block_interval: Duration,
     /// A segment of the log ends once all nodes together store about this much for it. A node joins from a checkpoint
     /// only if `f + 1` validators have the same value.
+    #[serde(default = "get_default_segment_bytes")]
     pub segment_bytes: u64,
     /// Whether broadcasts go through relays. That divides a leader's and a gateway's messages by up to `√n`, but
     /// adds two hops and more messages in total, so it is on only where one core limits the leader: with hundreds of
