@@ -81,7 +81,7 @@ def record_new_network(
     try:
         if workload.retry_window_s and not workload.retain_mib:
             # It counts toward the size, so the supervisor removes whatever it may.
-            (network.data_directory / "padding").write_bytes(os.urandom(retain_mib << 20))
+            (network.data_directory / "logs" / "padding").write_bytes(os.urandom(retain_mib << 20))
         recorder = Recorder(network, workload, output_directory, is_owner=True)
         recorder.record_history()
     finally:

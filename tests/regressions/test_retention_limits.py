@@ -62,7 +62,8 @@ def test_backup_without_retain_keeps_its_history_if_restored_over_a_copy_with_it
     result = copy.launch_nodes()
     assert result.returncode == 1, f"the log starts at {copy.get_status(role='validators').get('first_position')}"
     assert "retention is that of another network" in result.stderr
-    shutil.rmtree(copy.directory / "retention")
+    for name in ("retention", "retention-copy"):
+        shutil.rmtree(copy.directory / name)
     copy.assert_launch()
     assert copy.read_values() == values
 

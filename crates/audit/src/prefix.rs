@@ -5,8 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use wildgate_control::DataDir;
-use wildgate_control::retention::AuditedPrefix;
-use wildgate_directory::data_dir::{ignore_not_found, replace_contents};
+use wildgate_control::retention::{AuditedPrefix, read_retention_file, write_retention_file};
 use wildgate_findings::FindingList;
 use wildgate_types::{Committee, Height, KeptDraw, Position};
 
@@ -49,9 +48,7 @@ impl PrefixKeys {
         self.key_uses.sort_unstable_by_key(|key_use| std::cmp::Reverse(key_use.1));
         self.key_uses.truncate(MAX_STORED_KEY_COUNT);
         let bytes = borsh::to_vec(&self.key_uses)?;
-        replace_contents(&AuditedPrefix::build_key_path(data_dir, height), true, |file| {
-            std::io::Write::write_all(file, &bytes)
-        })
+        write_retention_file(data_dir, &AuditedPrefix::build_key_name(height), &bytes)
     }
 }
 
@@ -88,8 +85,8 @@ impl Prefix {
         let describe_failure = || format!("cannot read the audited prefix of height {height}");
         let mut totals: PrefixTotals =
             serde_json::from_value(stored.totals).with_context(describe_failure)?;
-        let key_bytes = ignore_not_found(std::fs::read(AuditedPrefix::build_key_path(data_dir, height)));
-        let key_uses = key_bytes.and_then(|bytes| bytes.map(|bytes| borsh::from_slice(&bytes)).transpose());
+        let key_bytes = read_retention_file(data_dir, &AuditedPrefix::build_key_name(height))?;
+        let key_uses = key_bytes.map(|bytes| borsh::from_slice(&bytes)).transpose();
         totals.keys.key_uses = key_uses.with_context(describe_failure)?.unwrap_or_default();
         Ok(Self { height, checkpoint: Some(stored.checkpoint), kept_draws: stored.kept_draws, totals })
     }

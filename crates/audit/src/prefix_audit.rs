@@ -1,4 +1,4 @@
-//! Audits the heights whose shards `retain` removes next, and stores the prefix from which later audits continue.
+//! Audits the heights that `retain` removes next, and stores the prefix from which later audits continue.
 
 use std::path::Path;
 
@@ -58,11 +58,7 @@ fn extend_prefix(data_dir: &DataDir, request: PrefixRequest) -> Result<Height, A
     }
     let segment = logs.read_segment(&committee, min_height, 1).filter(|segment| !segment.blocks.is_empty());
     let proof = segment.with_context(|| format!("no log proves the commit of height {min_height}"))?.proof;
-    let (first_height, height, end_position) =
-        (prefix.height.get_next(), proof.get_committed_height(), proof.child.first_position);
-    if !logs.has_gateway_copy(first_height, height) {
-        return Err(anyhow!("no gateway has all records of heights {first_height} to {height} yet").into());
-    }
+    let (height, end_position) = (proof.get_committed_height(), proof.child.first_position);
     let mut chain = verify_chain(&committee, &logs, &prefix, Some(&proof), &mut ExportWriter(None))?;
     let (checkpoint, counts) = chain.encode_end(&hostile);
     let head = logs.get_proof().context("no log has a commit proof")?;

@@ -267,7 +267,8 @@ impl Settings {
             identities.try_for_each(|identity| remove_directory(&data_dir.get_node_dir(identity)))?;
             remove_empty_directory(&data_dir.get_role_dir(role))?;
         }
-        remove_directory(&data_dir.get_retention_dir())
+        remove_directory(&data_dir.get_archive_dir())?;
+        data_dir.get_retention_dirs().iter().try_for_each(|directory| remove_directory(directory))
     }
 
     /// Creates a network on this machine, in place of one that is not resumable.

@@ -117,6 +117,21 @@ impl DataDir {
         self.0.join("retention")
     }
 
+    /// [`Self::get_retention_dir`], and the directory with a second copy of each of its files.
+    pub fn get_retention_dirs(&self) -> [PathBuf; 2] {
+        [self.get_retention_dir(), self.0.join("retention-copy")]
+    }
+
+    /// Has the retained records whose shards release 0.5.0 has removed.
+    pub fn get_archive_dir(&self) -> PathBuf {
+        self.0.join("retention-archive")
+    }
+
+    /// The copies of the archive. The second one exists only in a network with several gateways.
+    pub fn get_archive_dirs(&self) -> [PathBuf; 2] {
+        ["0", "1"].map(|name| self.get_archive_dir().join(name))
+    }
+
     pub fn get_lock_path(&self) -> PathBuf {
         self.0.join("supervisor.lock")
     }
@@ -197,7 +212,7 @@ impl DataDir {
             self.get_genesis_path(),
             self.get_settings_path(),
             self.get_history_path(),
-            self.get_retention_dir(),
+            self.get_archive_dir(),
             self.get_rendezvous_path(),
             self.get_restored_machine_dir(),
             self.get_previous_descriptor_path(),
@@ -213,6 +228,7 @@ impl DataDir {
         own_paths
             .into_iter()
             .chain(self.get_plan_paths())
+            .chain(self.get_retention_dirs())
             .chain(roles.map(|role| self.get_role_dir(role)))
             .any(|own| path.starts_with(own))
             || self.is_marker_path(path)

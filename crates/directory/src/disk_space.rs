@@ -4,6 +4,9 @@ use std::io;
 use std::os::unix::fs::MetadataExt as _;
 use std::path::Path;
 
+use crate::data_dir::{DataDir, list_directory};
+use crate::role::Role;
+
 /// The unit of `st_blocks`.
 const BLOCK_BYTES: u64 = 512;
 
@@ -18,6 +21,16 @@ pub fn measure_directory(directory: &Path) -> u64 {
         )
     };
     std::fs::read_dir(directory).map_or(0, |entries| entries.filter_map(measure_entry).sum())
+}
+
+/// Like [`measure_directory`], and includes the network's directories that are symbolic links.
+pub fn measure_data_dir(data_dir: &DataDir) -> u64 {
+    let role_dirs = [Role::Validator, Role::Gateway, Role::Operator].map(|role| data_dir.get_role_dir(role));
+    let node_dirs = role_dirs.iter().flat_map(|directory| list_directory(directory).unwrap_or_default());
+    let other_dirs = [data_dir.get_log_dir(), data_dir.get_trace_dir(), data_dir.get_archive_dir()];
+    let paths = node_dirs.chain(role_dirs.clone()).chain(other_dirs).chain(data_dir.get_retention_dirs());
+    let linked_bytes: u64 = paths.filter(|path| path.is_symlink()).map(|path| measure_directory(&path)).sum();
+    measure_directory(data_dir.get_path()) + linked_bytes
 }
 
 /// The space that an unprivileged process can use. `None` if the file system states no size.

@@ -79,7 +79,7 @@ impl Indexer {
         let (directory, retained) =
             (self.directory.clone(), self.gateway.chain_index.read_retained().clone());
         let (record_height, shard_height) =
-            (retained.first_record_height, retained.retention.first_shard_height);
+            (retained.retention.first_height, retained.retention.first_shard_height);
         Ok(spawn_blocking(move || KeyFiles::open(&directory, record_height, shard_height)).await??)
     }
 
@@ -87,7 +87,7 @@ impl Indexer {
     async fn expire_keys(&self, index: &KeyFiles) -> anyhow::Result<()> {
         let (index, retained) = (index.clone(), self.gateway.chain_index.read_retained().clone());
         if let Some(max_file_bytes) = retained.retention.key_file_bytes {
-            spawn_blocking(move || index.rotate_files(max_file_bytes, retained.first_record_height))
+            spawn_blocking(move || index.rotate_files(max_file_bytes, retained.retention.first_height))
                 .await??;
         }
         Ok(())
@@ -228,7 +228,7 @@ impl Indexer {
     async fn wait_for_blocks(&self) {
         let lacks_blocks = |reader: &LogReader| {
             reader.get_first_height()
-                > self.gateway.chain_index.read_retained().first_record_height.max(Height(1))
+                > self.gateway.chain_index.read_retained().retention.first_height.max(Height(1))
         };
         while let Some(reader) = self.gateway.log.get_reader().filter(lacks_blocks) {
             self.set_pending(format!("fetching the blocks below height {}", reader.get_first_height()));
@@ -264,7 +264,7 @@ impl Indexer {
     /// `MAX_UNINDEXED_WRITE_COUNT` is refused like a new write.
     async fn read_unstored_requests(&self, index: Option<&KeyFiles>) -> anyhow::Result<SavedRequests> {
         let first_height = index.map_or(Height(0), KeyFiles::get_height).get_next();
-        let first_height = first_height.max(self.gateway.chain_index.read_retained().first_record_height);
+        let first_height = first_height.max(self.gateway.chain_index.read_retained().retention.first_height);
         let last_height = self.wait_for_fence().await?;
         let (mut updates, mut requests) =
             (self.stream_updates(first_height, last_height), SavedRequests::new());
@@ -299,7 +299,7 @@ impl Indexer {
 
     /// A file from another network or copy of this network would give receipts for unsaved records.
     async fn discard_foreign_index(&self, index: KeyFiles) -> anyhow::Result<KeyFiles> {
-        let first_height = self.gateway.chain_index.read_retained().first_record_height;
+        let first_height = self.gateway.chain_index.read_retained().retention.first_height;
         let is_own = |stored: Checkpoint| {
             build_checkpoint(&self.gateway, stored.height, stored.anchor_height)
                 .is_ok_and(|own| own == stored)
@@ -382,7 +382,7 @@ impl Indexer {
 /// After this error the index is opened again, and then starts at the validators' first shards.
 fn check_continuable(gateway: &Gateway, index: &KeyFiles) -> anyhow::Result<()> {
     let (height, first_height) =
-        (index.get_height(), gateway.chain_index.read_retained().first_record_height);
+        (index.get_height(), gateway.chain_index.read_retained().retention.first_height);
     anyhow::ensure!(
         height.get_next() >= first_height,
         "the index ends at height {height}, below the retained height {first_height}"

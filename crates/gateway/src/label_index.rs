@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use wildgate_payload::{
     DecodedBatch, LabelFilter, Record, Request, SealedPayload, list_indexed_prefixes, read_labels,
 };
-use wildgate_server::{ChainIndex, RetainedLog};
+use wildgate_server::ChainIndex;
 use wildgate_types::{Digest, Height, History, Position};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -100,9 +100,9 @@ impl LabelIndex {
     pub async fn follow_log(self: Arc<Self>, log: Arc<LocalLog>, chain_index: Arc<ChainIndex>) {
         let mut height = Height(1);
         loop {
-            let RetainedLog { first_record_height, first_position, .. } = *chain_index.read_retained();
-            self.pages.remove_filters(first_position);
-            height = height.max(first_record_height);
+            let retention = chain_index.read_retained().retention;
+            self.pages.remove_filters(retention.first_position);
+            height = height.max(retention.first_height);
             if self.append_block(&log, height).is_some() {
                 height = height.get_next();
                 tokio::task::yield_now().await;

@@ -126,12 +126,8 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
         WriteTracer::new(trace_config),
     )?;
     let gateway = Arc::new(gateway);
-    retention::update_retained(&gateway.chain_index, &gateway.log, &faults);
-    read_limits.tail_runtime.spawn(retention::follow_retention(
-        gateway.chain_index.clone(),
-        gateway.log.clone(),
-        faults,
-    ));
+    maintenance::update_retained(&gateway, &faults.borrow());
+    read_limits.tail_runtime.spawn(maintenance::follow_retention(gateway.clone(), faults));
     let fetcher =
         HistoryFetcher::new(committee, gateway.producer.into(), gateway.client.get_transport().clone());
     let log_maintenance =

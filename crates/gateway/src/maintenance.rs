@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use wildgate_client::{ProducerPhase, WriteError};
+use wildgate_directives::NodeFaults;
 use wildgate_directory::ConfirmedBlock;
 use wildgate_node::node_process::StorageDamage;
-use wildgate_server::{Readiness, Store};
+use wildgate_server::{Readiness, RetainedLog, Store};
 use wildgate_types::{CommitProof, Height, History};
 
 use crate::state::Gateway;
@@ -94,6 +96,17 @@ pub(crate) async fn fetch_missing_payloads(gateway: Arc<Gateway>, is_tail: bool)
     }
 }
 
+pub(crate) fn update_retained(gateway: &Gateway, faults: &NodeFaults) {
+    let kept_draws = faults.kept_draws.as_slice().into();
+    gateway.chain_index.set_retained(RetainedLog { retention: faults.retention, kept_draws });
+}
+
+pub(crate) async fn follow_retention(gateway: Arc<Gateway>, mut faults: watch::Receiver<NodeFaults>) {
+    while faults.changed().await.is_ok() {
+        update_retained(&gateway, &faults.borrow());
+    }
+}
+
 pub(crate) async fn publish_reports(gateway: Arc<Gateway>) -> anyhow::Result<()> {
     loop {
         gateway.publish_report();
@@ -104,7 +117,7 @@ pub(crate) async fn publish_reports(gateway: Arc<Gateway>) -> anyhow::Result<()>
 /// Tells the supervisor of each commit with records, so that an audit notices if the validators lose it.
 pub(crate) async fn publish_confirmations(
     gateway: Arc<Gateway>,
-    confirmed: tokio::sync::watch::Sender<ConfirmedBlock>,
+    confirmed: watch::Sender<ConfirmedBlock>,
     data_dir: std::path::PathBuf,
 ) -> anyhow::Result<()> {
     // Until the fence extends the stored log, that may be from a copy of the network.

@@ -1,62 +1,16 @@
-//! What the gateway still serves under `retain`, and the refusal of retries that may have outlived their keys.
+//! The refusal of retries that may have outlived their keys.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::HeaderMap;
 use borsh::{BorshDeserialize, BorshSerialize};
-use tokio::sync::watch;
 use wildgate_api::{Problem, ProblemCode};
-use wildgate_directives::NodeFaults;
 use wildgate_http::measure_arrival;
 use wildgate_node::tracer::get_monotonic_time_us;
-use wildgate_server::{ChainIndex, RetainedLog};
-use wildgate_storage::LogReader;
-use wildgate_types::{Height, History, Retention};
+use wildgate_server::ChainIndex;
+use wildgate_types::Retention;
 
-use crate::local_log::LocalLog;
-
-/// A read or the scrub can find a payload damaged at any time.
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_AGE_HEADER: &str = "wildgate-retry-age";
-
-/// The lowest height from `min_height` on, from which `log` has every payload below `shard_height`.
-fn find_complete_start(log: &LogReader, min_height: Height, shard_height: Height) -> Height {
-    let min_height = min_height.max(log.get_first_height());
-    if min_height >= shard_height || log.get_committed_height() < shard_height {
-        return shard_height;
-    }
-    let missing_heights = log.list_missing_heights(min_height, (shard_height.0 - min_height.0) as usize);
-    missing_heights.into_iter().rfind(|&height| height < shard_height).map_or(min_height, Height::get_next)
-}
-
-/// The first record height never decreases. Blocks on the disk.
-pub(crate) fn update_retained(index: &ChainIndex, log: &LocalLog, faults: &watch::Receiver<NodeFaults>) {
-    let NodeFaults { retention, kept_draws, .. } = faults.borrow().clone();
-    let mut retained = RetainedLog { kept_draws: kept_draws.into(), ..RetainedLog::from_shards(retention) };
-    let min_height = retention.first_height.max(index.read_retained().first_record_height);
-    if let Some(reader) = log.get_reader()
-        && let height = find_complete_start(&reader, min_height, retention.first_shard_height)
-        && height < retention.first_shard_height
-        && let Some(block) = reader.read_block(height)
-    {
-        (retained.first_record_height, retained.first_position) = (height, block.first_position);
-    }
-    index.set_retained(retained);
-}
-
-pub(crate) async fn follow_retention(
-    index: Arc<ChainIndex>,
-    log: Arc<LocalLog>,
-    mut faults: watch::Receiver<NodeFaults>,
-) {
-    while faults.borrow().retention.retry_window_s.is_some() {
-        if let Ok(Err(_)) = tokio::time::timeout(POLL_INTERVAL, faults.changed()).await {
-            return;
-        }
-        update_retained(&index, &log, &faults);
-    }
-}
 
 /// Until this time, the index has the key of any earlier attempt within the retry window. It is in microseconds of the
 /// monotonic clock, which all gateways share, because `retain` needs a single machine. The default never passes.

@@ -26,7 +26,7 @@ pub(crate) async fn request_stored_rounds(gateway: Arc<Gateway>) {
     }
     loop {
         let rescan_count = gateway.client.get_status().round_rescan_count;
-        let first_height = gateway.chain_index.read_retained().first_record_height.0.max(1);
+        let first_height = gateway.chain_index.read_retained().retention.first_height.0.max(1);
         for height in (first_height..=gateway.chain_index.get_committed_height().0).rev().map(Height) {
             let mut rounds = list_stored_rounds(&gateway.log, height).unwrap_or_default();
             rounds.dedup();

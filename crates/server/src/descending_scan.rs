@@ -34,7 +34,7 @@ pub(crate) async fn read_descending_page(mut reader: ReadState, scan: Scan) -> R
     let mut queue = (reader.find_region(end_position), size);
     loop {
         reader.region = queue.0;
-        let first_position = reader.index.read_retained().first_position;
+        let first_position = reader.index.read_retained().retention.first_position;
         let step = reader.schedule_batch_read(queue.1, |reader| cursor.clone().read_step(reader)).await;
         // A removal fails a step whose window it cuts, although the rest of that window may have matches.
         if step.is_err() && reader.check_retained(first_position).is_err() {
@@ -68,7 +68,7 @@ impl DescendingScan {
         let (mut window_length, mut miss_count, mut record_count) = (1_u64, 0, 0);
         let mut restart_position = self.end_position;
         'page: while self.end_position.0 > 0 {
-            let first_position = reader.index.read_retained().first_position;
+            let first_position = reader.index.read_retained().retention.first_position;
             if self.end_position <= first_position {
                 if output.bytes.is_empty() {
                     reader.check_retained(Position(self.end_position.0 - 1))?;
@@ -239,12 +239,10 @@ mod tests {
                 while log.load_count.load(Ordering::Relaxed) < load_count {
                     tokio::task::yield_now().await;
                 }
-                let (first_record_height, first_position) = (Height(4), Position(3));
-                reader.index.set_retained(RetainedLog {
-                    first_record_height,
-                    first_position,
-                    ..Default::default()
-                });
+                let (first_height, first_position) = (Height(4), Position(3));
+                let retention =
+                    wildgate_types::Retention { first_height, first_position, ..Default::default() };
+                reader.index.set_retained(RetainedLog::from_retention(retention));
             };
             let (page, ()) = tokio::join!(read_page(&reader, Some("a"), u64::MAX, 20), remove_history);
             assert_eq!(page.positions[..12], Vec::from_iter((3..15).rev()), "removal at load {load_count}");

@@ -214,8 +214,8 @@ impl ReadState {
         {
             let retained = self.index.read_retained();
             retained.check_position(position)?;
-            heights.start = heights.start.max(retained.first_record_height.0);
-            positions.start = positions.start.max(retained.first_position.0);
+            heights.start = heights.start.max(retained.retention.first_height.0);
+            positions.start = positions.start.max(retained.retention.first_position.0);
         }
         let mut step_count = 0;
         loop {

@@ -9,27 +9,18 @@ use wildgate_types::{Height, KeptDraw, Position, Retention};
 #[derive(Clone, Default)]
 pub struct RetainedLog {
     pub retention: Retention,
-    /// The node can get the records from this height on.
-    pub first_record_height: Height,
-    /// That of the block at `first_record_height`.
-    pub first_position: Position,
     pub kept_draws: Arc<[KeptDraw]>,
 }
 
 impl RetainedLog {
-    /// That of a node without a copy of its own.
-    pub fn from_shards(retention: Retention) -> Self {
-        Self {
-            retention,
-            first_record_height: retention.first_shard_height,
-            first_position: retention.first_shard_position,
-            kept_draws: Arc::default(),
-        }
+    /// That of a validator, which has no kept draws.
+    pub fn from_retention(retention: Retention) -> Self {
+        Self { retention, kept_draws: Arc::default() }
     }
 
     pub(crate) fn check_position(&self, position: Position) -> Result<(), Problem> {
-        if position < self.first_position {
-            return Err(Problem::create_removed_position(position, self.first_position));
+        if position < self.retention.first_position {
+            return Err(Problem::create_removed_position(position, self.retention.first_position));
         }
         Ok(())
     }
@@ -42,8 +33,9 @@ impl RetainedLog {
         Ok(())
     }
 
+    /// `None` for a record that the log still has, where its Merkle root proves it.
     pub(crate) fn find_kept_draw(&self, position: Position) -> Option<KeptDraw> {
         let index = self.kept_draws.binary_search_by_key(&position, |draw| draw.position).ok()?;
-        Some(self.kept_draws[index].clone())
+        (position < self.retention.first_position).then(|| self.kept_draws[index].clone())
     }
 }

@@ -10,11 +10,13 @@ mod file_chain;
 mod log_writer;
 mod node_log;
 mod restore;
+mod stored_floor;
 mod stored_logs;
 
 pub use chain::FullBlock;
 pub use file_chain::write_snapshot;
 pub use restore::{init_from_snapshot, restore_machines, restore_network};
+pub use stored_floor::prepare_floor;
 pub use stored_logs::{check_copy, check_resume, find_missing_confirmation};
 
 /// Runs `operation` on threads that end with it. Those of the global pool would stay in a supervisor.

@@ -11,11 +11,12 @@ use wildgate_control::snapshot::{
 use wildgate_control::spread_network::SpreadNetwork;
 use wildgate_control::{DataDir, InitOptions, InitSummary, Role, init_restored_network};
 use wildgate_scenario::Scenario;
-use wildgate_types::{Committee, Peer};
+use wildgate_types::{Committee, Height, Peer};
 
 use crate::file_chain::read_file_chain;
 use crate::log_writer::{VotingStates, write_logs};
 use crate::run_in_thread_pool;
+use crate::stored_floor::check_floor;
 use crate::stored_logs::StoredLogs;
 
 /// Further gateways fetch only the payloads that they need.
@@ -35,7 +36,11 @@ pub fn restore_network(source: &Path, target: &DataDir, scenario: &Scenario) -> 
     if let ChainLocation::Directory { data_dir, .. } = &location {
         let open_logs = || StoredLogs::open_logs(data_dir, &manifest.scenario);
         let logs = stored_logs.insert(run_in_thread_pool(open_logs).with_context(describe_failure)?);
-        manifest.read_prefixes(data_dir, logs.find_start_height(&RetentionIndex::read_from(data_dir)?))?;
+        let index = RetentionIndex::read_from(data_dir)?;
+        if manifest.scenario.retain.is_some() || index.get_audited_height() > Height(0) {
+            check_floor(data_dir, &manifest.scenario, &index).with_context(describe_failure)?;
+        }
+        manifest.read_prefixes(data_dir, logs.find_start_height(&index))?;
     }
     let restore_logs = || {
         let committee = Committee::new(manifest.genesis.clone())?;

@@ -24,7 +24,7 @@ use crate::writer::FileWriter;
 use crate::{LogReader, StorageError};
 
 pub const LOG_FILE_NAME: &str = "chain.log";
-const TEMPORARY_LOG_FILE_NAME: &str = "chain.new";
+pub const TEMPORARY_LOG_FILE_NAME: &str = "chain.new";
 pub const TEMPORARY_BLOCKS_FILE_NAME: &str = "blocks.new";
 
 /// Holds an exclusive `flock` on the directory, which the kernel releases when the process ends.

@@ -16,6 +16,7 @@ mod bulk_io;
 #[cfg(test)]
 mod crash_tests;
 mod directory;
+mod disk_usage;
 mod durability;
 mod error;
 mod frame;
@@ -39,6 +40,7 @@ mod truncation;
 mod writer;
 
 pub use directory::LOG_FILE_NAME;
+pub use disk_usage::{LogUsage, measure_log_usage};
 pub use error::StorageError;
 pub use frame::LOG_FORMAT_VERSION;
 pub use index::ChainSize;

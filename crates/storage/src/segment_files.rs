@@ -6,6 +6,8 @@ use std::path::Path;
 
 use wildgate_types::Height;
 
+use crate::disk_usage::count_allocated_bytes;
+
 pub const BLOCKS_EXTENSION: &str = "blocks";
 pub const DATA_EXTENSION: &str = "data";
 
@@ -13,7 +15,7 @@ pub fn build_file_name(first_height: Height, last_height: Height, extension: &st
     format!("{:010}-{:010}.{extension}", first_height.0, last_height.0)
 }
 
-/// The files of one segment in a node's directory. An absent one has 0 bytes.
+/// The disk space of one segment's files in a node's directory. An absent one has 0 bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SegmentFiles {
     pub first_height: Height,
@@ -33,7 +35,7 @@ pub fn list_segment_files(directory: &Path) -> io::Result<Vec<SegmentFiles>> {
         };
         let size = match entry.metadata() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
-            result => result?.len(),
+            result => count_allocated_bytes(&result?),
         };
         let empty = SegmentFiles { first_height, last_height, ..SegmentFiles::default() };
         let files = segments.entry((first_height, last_height)).or_insert(empty);

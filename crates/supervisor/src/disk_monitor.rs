@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use wildgate_control::DiskUsage;
-use wildgate_directory::disk_space::{measure_directory, read_free_bytes};
+use wildgate_directory::disk_space::{measure_data_dir, read_free_bytes};
 use wildgate_directory::role::Role;
 use wildgate_node::run_at_low_priority;
 
@@ -45,11 +45,14 @@ impl Supervisor {
         let idle_rate =
             IDLE_BYTES_PER_S * settings.placement.count_validators(settings.machine, validator_count) as u64;
         loop {
-            let (path, is_first) =
-                (self.environment.data_dir.get_path().to_owned(), self.disk_usage.lock().is_none());
+            let (data_dir, is_first) = (self.environment.data_dir.clone(), self.disk_usage.lock().is_none());
             let measure = move || {
                 let start_time = Instant::now();
-                Some((measure_directory(&path), read_free_bytes(&path)?, start_time.elapsed()))
+                Some((
+                    measure_data_dir(&data_dir),
+                    read_free_bytes(data_dir.get_path())?,
+                    start_time.elapsed(),
+                ))
             };
             // The launch prints the first result.
             let measure = move || if is_first { measure() } else { run_at_low_priority(measure).ok()? };

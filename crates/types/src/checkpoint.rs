@@ -79,13 +79,13 @@ fn decode_list<T: BorshDeserialize, const MAX_COUNT: usize>(
 /// The history that nodes keep. The default is all of it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
-    /// Nodes remove the segments that end below this height.
+    /// The floor. Nodes serve the heights from this one on, and remove the segments that end below it.
     pub first_height: Height,
-    /// Validators also remove their shards of the segments that end below this height.
+    /// That of the block at `first_height`.
+    pub first_position: Position,
+    /// Equals `first_height`, unless release 0.5.0 has removed the shards of the heights between the two.
     pub first_shard_height: Height,
-    /// That of the block at `first_shard_height`.
-    pub first_shard_position: Position,
-    /// A write stays above `first_shard_height` for at least this long. `None` if that is forever.
+    /// A write stays above the floor for at least this long. `None` if that is forever.
     pub retry_window_s: Option<u32>,
     /// The size at which a gateway starts the next file of idempotency keys, so that old ones can be removed.
     pub key_file_bytes: Option<u64>,
@@ -98,7 +98,7 @@ impl Retention {
     }
 }
 
-/// A draw whose shards are removed, and which has not been ready for one retry window. The gateways answer for it from this copy.
+/// A draw that is removed, and which has not been ready for one retry window. The gateways answer for it from this copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeptDraw {
     pub position: Position,

@@ -239,7 +239,7 @@ async fn forward_faults(validator: Arc<Validator>, mut faults: watch::Receiver<N
     while faults.changed().await.is_ok() {
         validator
             .chain_index
-            .set_retained(wildgate_server::RetainedLog::from_shards(faults.borrow().retention));
+            .set_retained(wildgate_server::RetainedLog::from_retention(faults.borrow().retention));
         validator.send_request(DriverRequest::ApplyFaults);
     }
 }

@@ -45,7 +45,7 @@ fn replay_log(
     let Checkpoint { chain, totals } = restored.state;
     let chain_index =
         ChainIndex::from_state(committee.clone(), totals, chain.get_ledger().clone(), Some(restored.store));
-    chain_index.set_retained(wildgate_server::RetainedLog::from_shards(retention));
+    chain_index.set_retained(wildgate_server::RetainedLog::from_retention(retention));
     owner_check.verify_owner(directory, &log, committee, owner)?;
     Ok(RestoredLog { log, chain, chain_index })
 }

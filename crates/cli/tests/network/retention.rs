@@ -105,11 +105,11 @@ fn get_first_position(url: &str) -> u64 {
     get_json(&format!("{url}/v1/status"))["first_position"].as_u64().unwrap()
 }
 
-/// Returns once the shards of further heights are removed.
+/// Returns once further heights are removed.
 #[track_caller]
 fn wait_for_removal(network: &TestNetwork) {
     let height = read_index(network).get_audited_height();
-    wait_until("further shards are removed", || read_index(network).get_audited_height() > height);
+    wait_until("further heights are removed", || read_index(network).get_audited_height() > height);
 }
 
 /// Returns once the gateway has removed records. Asserts the size meanwhile.
@@ -186,17 +186,13 @@ fn the_directory_stays_within_its_size_and_copies_of_it_start_at_the_retained_po
     let network = TestNetwork::start_scenario(&format!("{SCENARIO}{SHORT_WINDOW}"));
     let (writer, descriptor) = (Writer::start(&network), network.read_descriptor());
     let url = &descriptor.gateway_url;
-    wait_for_removal(&network);
-    wait_until("a validator has removed shards", || get_first_position(&descriptor.validators[0].url) > 0);
-    assert_eq!(get_first_position(url), 0);
-    assert_eq!(post_record(url, 0).send().unwrap().json::<Value>().unwrap()["first_position"], 0);
     wait_for_removed_copy(&network);
     let (record_count, _floors) = (writer.stop_writes(), hold_floors(&network));
 
     let first_position = get_first_position(url);
     check_records(url, first_position..record_count);
     let validator_url = &descriptor.validators[0].url;
-    assert!(get_first_position(validator_url) > first_position);
+    assert_eq!(get_first_position(validator_url), first_position);
     network.wait_until_settled();
     wait_until("the validator has every record", || {
         get_json(&format!("{validator_url}/v1/status"))["record_count"] == record_count
@@ -355,7 +351,7 @@ fn run_and_bench_cover_the_records_that_were_removed() {
     let scenario = scenario.path().to_str().unwrap();
     network.run_successfully(&["up", "--detach", "--scenario", scenario]);
     // It counts toward the size, so history is removed as soon as the retry window allows.
-    std::fs::write(network.get_data_dir().join("padding"), vec![1; RETAIN_BYTES as usize]).unwrap();
+    std::fs::write(network.get_data_dir().join("logs/padding"), vec![1; RETAIN_BYTES as usize]).unwrap();
     network.run_successfully(&["bench", "--workload", "game", "--rate", "1000", "--duration", "15s"]);
     assert!(get_first_position(&network.read_descriptor().gateway_url) > 0);
     network.run_successfully(&["down"]);

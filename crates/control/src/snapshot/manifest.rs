@@ -174,10 +174,7 @@ impl SnapshotManifest {
         }
         RetentionIndex::create_directory(data_dir)?;
         self.audited_prefixes.iter().flatten().try_for_each(|prefix| prefix.write_to(data_dir))?;
-        let mut index = RetentionIndex::default();
-        index.copy_id = copy_id;
-        index.prefix_heights = self.list_prefix_heights().collect();
-        index.write_to(data_dir)
+        RetentionIndex::new(copy_id, self.list_prefix_heights().collect()).write_to(data_dir)
     }
 
     /// The scenario of a network that is restored from `source` with `options`.

@@ -8,7 +8,6 @@ use wildgate_directory::disk_space::{measure_directory, read_free_bytes};
 use wildgate_http::build_metrics_response;
 use wildgate_node::get_unix_time_ms;
 
-use crate::RetainedLog;
 use crate::build_openapi_document;
 use crate::reader::ReadState;
 use crate::scheduler::ReadSize;
@@ -16,7 +15,7 @@ use crate::scheduler::ReadSize;
 fn read_status(reader: &ReadState) -> Status {
     let ready = reader.index.read_readiness().get_cause().is_none();
     let taken_round = reader.source.get_taken_round();
-    let RetainedLog { retention, first_position, .. } = *reader.index.read_retained();
+    let retention = reader.index.read_retained().retention;
     let (committee, state) = (reader.index.get_committee(), reader.index.read_state());
     Status {
         network_id: committee.get_network_id(),
@@ -27,7 +26,7 @@ fn read_status(reader: &ReadState) -> Status {
         leader: state.leader,
         next_draw_round: state.ledger.find_next_draw_round(get_unix_time_ms(), taken_round),
         beacon_period_s: committee.get_parameters().beacon_period_s,
-        first_position: retention.retry_window_s.map(|_| first_position),
+        first_position: retention.retry_window_s.map(|_| retention.first_position),
         retry_window_s: retention.retry_window_s,
     }
 }

@@ -1,9 +1,10 @@
 //! Keeps the data directory within `retain`. See `crates/supervisor/README.md`.
 //!
-//! The supervisor deletes no history itself. It audits a prefix of the chain, stores that, and then raises the floors in the
-//! nodes' directives. The retry window and the audit take precedence over the size, and an excess is reported.
+//! The supervisor audits a prefix of the chain, stores that, and then raises the floor in the nodes' directives. Nothing
+//! else moves the floor. The retry window and the audit take precedence over the size, and an excess is reported.
 
 mod plan;
+mod usage;
 
 use std::os::unix::process::CommandExt as _;
 use std::process::Stdio;
@@ -13,33 +14,34 @@ use anyhow::{Context, Result, bail, ensure};
 use tokio::process::Command;
 use tokio::task::spawn_blocking;
 use wildgate_control::retention::{
-    AUDIT_PREFIX_COMMAND, AuditedPrefix, PrefixRequest, RetentionIndex, RetentionState,
+    AUDIT_PREFIX_COMMAND, AuditedPrefix, HeightAges, PrefixRequest, RetentionIndex, RetentionState,
 };
 use wildgate_control::settings::Settings;
 use wildgate_directory::data_dir::DataDir;
-use wildgate_directory::disk_space::measure_directory;
+use wildgate_directory::disk_space::measure_data_dir;
 use wildgate_directory::ownership::execute_as_root;
-use wildgate_directory::role::Role;
 use wildgate_node::run_at_low_priority;
 use wildgate_scenario::Scenario;
-use wildgate_storage::list_segment_files;
-use wildgate_types::{Height, KeptDraw, Peer, Retention};
+use wildgate_snapshot::prepare_floor;
+use wildgate_types::{Height, KeptDraw, Peer, Position, Retention};
 
-use self::plan::{NetworkFiles, advance_ages, find_aged_height, limit_prefix_count};
+use self::plan::{NetworkFiles, advance_ages, find_aged_height};
+use self::usage::measure_files;
 use crate::Supervisor;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A directory with many files is measured less often, so that this takes a fixed share of a core.
 const INTERVAL_PER_MEASUREMENT_TIME: u32 = 50;
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(4);
-/// Nodes look at their floors once per second.
-const REMOVAL_DELAY: Duration = Duration::from_millis(1_250);
+/// How often the ages are stored, and the copies in `retention/` are compared.
+const MIN_STORE_INTERVAL: Duration = Duration::from_secs(2);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(1_250);
 /// A failed audit is repeated after this many times its duration, so that it takes a bounded share of a core.
 const RETRY_DELAY_PER_AUDIT_TIME: u32 = 4;
 /// Removal starts this share below `retain`: sealing copies a segment, and the log grows during an audit.
 const HEADROOM_DIVISOR: u64 = 4;
 /// An audit holds its blocks and keys in memory, and frees nothing until it ends.
-const AUDIT_STEP_DIVISOR: u64 = 8;
+const AUDIT_STEP_DIVISOR: u64 = 4;
 const KEY_FILE_DIVISOR: u64 = 16;
 
 /// What the directives and the network's state show of `retention/`.
@@ -47,26 +49,31 @@ const KEY_FILE_DIVISOR: u64 = 16;
 pub(crate) struct RetentionFloors {
     pub retention: Retention,
     pub kept_draws: Vec<KeptDraw>,
+    first_shard_position: Position,
     excess_cause: Option<String>,
 }
 
 impl RetentionFloors {
-    /// The floors also hold in a copy of the network that has no `retain`.
+    /// The floor also holds in a copy of the network that has no `retain`.
     pub fn read_from(data_dir: &DataDir, scenario: &Scenario) -> Result<Self> {
         let index = RetentionIndex::read_from(data_dir)?;
         let prefix = AuditedPrefix::read_from(data_dir, index.get_audited_height())?;
         if scenario.retain.is_none() && prefix.is_none() {
             return Ok(Self::default());
         }
+        let get_end = |prefix: &Option<AuditedPrefix>| {
+            prefix.as_ref().map_or(Position(0), |prefix| prefix.end_position)
+        };
         let retention = Retention {
             first_height: index.get_removed_height().get_next(),
+            first_position: get_end(&AuditedPrefix::read_from(data_dir, index.get_removed_height())?),
             first_shard_height: index.get_audited_height().get_next(),
-            first_shard_position: prefix.as_ref().map(|prefix| prefix.end_position).unwrap_or_default(),
             retry_window_s: Some(scenario.get_retry_window().as_secs() as u32),
             key_file_bytes: scenario.get_retain_share(KEY_FILE_DIVISOR),
         };
         Ok(Self {
             retention,
+            first_shard_position: get_end(&prefix),
             kept_draws: prefix.map(|prefix| prefix.kept_draws).unwrap_or_default(),
             excess_cause: None,
         })
@@ -75,7 +82,7 @@ impl RetentionFloors {
     pub fn describe_state(&self, scenario: &Scenario) -> Option<RetentionState> {
         Some(RetentionState {
             limit_bytes: scenario.retain?.as_u64(),
-            first_shard_position: self.retention.first_shard_position.0,
+            first_shard_position: self.first_shard_position.0,
             retry_window_s: self.retention.retry_window_s?,
             excess_cause: self.excess_cause.clone(),
         })
@@ -86,9 +93,11 @@ struct Remover<'a> {
     supervisor: &'a Supervisor,
     limit_bytes: u64,
     launch_height: Height,
-    /// As stored, but for the ages.
+    /// What the nodes have been told.
     index: RetentionIndex,
+    ages: HeightAges,
     age_time: Instant,
+    store_time: Instant,
     audit_failure: Option<AuditFailure>,
 }
 
@@ -106,12 +115,17 @@ impl Supervisor {
             return std::future::pending().await;
         };
         let index = RetentionIndex::read_from(&self.environment.data_dir)?;
+        let mut ages = HeightAges::read_from(&self.environment.data_dir);
+        // A restore over the directory can leave those of a longer chain.
+        ages.height_ages.retain(|age| age.height <= launch_height);
         let mut remover = Remover {
             supervisor: self,
             limit_bytes,
             launch_height,
             index,
+            ages,
             age_time: Instant::now(),
+            store_time: Instant::now() + MIN_STORE_INTERVAL,
             audit_failure: None,
         };
         loop {
@@ -124,32 +138,43 @@ impl Supervisor {
     }
 }
 
-/// Gives a backup an index, which then replaces a later one when the backup is restored over the directory.
-/// A backup without `retain` has none, so this refuses the floors that another network has left.
+/// Checks the floor before any node gets it, and stores the index in the current format.
+///
+/// That gives a backup an index, which then replaces a later one when the backup is restored over the directory.
+/// A backup without `retain` has none, so this refuses the floor that another network has left.
 pub(crate) fn create_index(data_dir: &DataDir, settings: &Settings) -> Result<()> {
-    let (mut index, Settings { scenario, copy_id, .. }) = (RetentionIndex::read_from(data_dir)?, settings);
-    // Without `retain`, only `--from` can have given a network floors.
-    let is_own = index.copy_id == *copy_id && (scenario.retain.is_some() || *copy_id != 0);
+    let (index, Settings { scenario, copy_id, .. }) = (RetentionIndex::read_from(data_dir)?, settings);
+    // Without `retain`, only `--from` can have given a network a floor.
+    let can_have_floor = scenario.retain.is_some() || *copy_id != 0;
+    let has_floor = index.get_audited_height() > Height(0);
     ensure!(
-        is_own || index.get_audited_height() == Height(0),
+        (can_have_floor && index.copy_id == *copy_id) || !has_floor,
         "{} is that of another network, as after a restore over its files, and would remove records; empty the \
          directory and restore the backup again",
         data_dir.get_retention_dir().display()
     );
-    if scenario.retain.is_none() {
+    if !can_have_floor || settings.is_spread() {
         return Ok(());
     }
-    RetentionIndex::create_directory(data_dir)?;
-    index.copy_id = *copy_id;
-    index.write_to(data_dir)
+    let index = RetentionIndex::new(*copy_id, prepare_floor(data_dir, scenario, &index)?);
+    if scenario.retain.is_none() && !has_floor {
+        return Ok(());
+    }
+    index.write_to(data_dir)?;
+    index.remove_unlisted_files(data_dir)
 }
 
-fn list_files(data_dir: &DataDir, scenario: &Scenario) -> NetworkFiles {
-    // A wiped node has no directory.
-    let list_segments = |node| list_segment_files(&data_dir.get_node_dir(node)).unwrap_or_default();
-    let [validators, gateways] = [Role::Validator, Role::Gateway]
-        .map(|role| scenario.list_identities(role).map(list_segments).collect());
-    NetworkFiles { validators, gateways }
+impl Drop for Remover<'_> {
+    /// So that the time of short launches adds up.
+    fn drop(&mut self) {
+        self.find_expired_height();
+        let environment = &self.supervisor.environment;
+        if let Err(error) =
+            environment.lock.check_held().and_then(|()| self.ages.write_to(&environment.data_dir))
+        {
+            tracing::warn!("cannot store the ages of the heights: {error:#}");
+        }
+    }
 }
 
 impl Remover<'_> {
@@ -157,31 +182,45 @@ impl Remover<'_> {
     async fn run_step(&mut self) -> Result<Duration> {
         let (data_dir, scenario) =
             (self.supervisor.environment.data_dir.clone(), self.supervisor.get_settings().scenario.clone());
-        let expired_height = self.find_expired_height();
-        let target_bytes = self.get_target_bytes();
+        let (expired_height, removed_height) = (self.find_expired_height(), self.index.get_removed_height());
+        // A full disk must not prevent the removal.
+        if let Err(error) = self.refresh_files().await {
+            tracing::warn!("{error:#}");
+        }
         let measure = move || {
-            let (start_time, used_bytes) = (Instant::now(), measure_directory(data_dir.get_path()));
+            let start_time = Instant::now();
             (
-                used_bytes,
+                measure_data_dir(&data_dir),
+                measure_files(&data_dir, &scenario, removed_height),
                 start_time.elapsed(),
-                (used_bytes > target_bytes).then(|| list_files(&data_dir, &scenario)),
             )
         };
-        let (used_bytes, duration, files) = spawn_blocking(|| run_at_low_priority(measure)).await??;
-        let mut delay =
-            (duration * INTERVAL_PER_MEASUREMENT_TIME).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
-        let mut excess_cause = None;
-        if let Some(files) = files {
-            let obstacle = self.remove_history(&files, expired_height, used_bytes).await?;
-            if obstacle.is_none() {
-                delay = REMOVAL_DELAY;
-            }
-            excess_cause = (used_bytes > self.limit_bytes).then(|| {
-                obstacle.unwrap_or_else(|| {
-                    "the writes outpace the removal, or the retry window holds too many".to_owned()
-                })
-            });
+        let (used_bytes, files, duration) = spawn_blocking(|| run_at_low_priority(measure)).await??;
+        let delay = (duration * INTERVAL_PER_MEASUREMENT_TIME).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
+        let excess_bytes = files.count_all_bytes().saturating_sub(self.get_target_bytes());
+        if excess_bytes == 0 {
+            let cause = format!(
+                "{} bytes are in files that are not the network's, temporary, or not yet removed by their node",
+                used_bytes.saturating_sub(files.count_all_bytes())
+            );
+            self.report_size(used_bytes, cause);
+            return Ok(delay);
         }
+        const BACKLOG_CAUSE: &str = "the writes outpace the removal, or the retry window holds too many";
+        // The audit may take long.
+        if self.supervisor.state.lock().retention.excess_cause.is_none() {
+            self.report_size(used_bytes, BACKLOG_CAUSE.to_owned());
+        }
+        let result = self.remove_history(&files, expired_height, excess_bytes).await;
+        let obstacle = result.unwrap_or_else(|error| Some(format!("the removal has failed: {error:#}")));
+        let delay = if obstacle.is_some() { delay } else { MIN_POLL_INTERVAL };
+        self.report_size(used_bytes, obstacle.unwrap_or(BACKLOG_CAUSE.to_owned()));
+        Ok(delay)
+    }
+
+    /// `cause` applies if `used_bytes` exceeds the size.
+    fn report_size(&self, used_bytes: u64, cause: String) {
+        let excess_cause = (used_bytes > self.limit_bytes).then_some(cause);
         let floors = &mut self.supervisor.state.lock().retention;
         if let Some(cause) = excess_cause.as_ref().filter(|_| floors.excess_cause.is_none()) {
             tracing::warn!(
@@ -190,7 +229,20 @@ impl Remover<'_> {
             );
         }
         floors.excess_cause = excess_cause;
-        Ok(delay)
+    }
+
+    /// Stores the ages, and repairs the other files of `retention/`, if that is due.
+    async fn refresh_files(&mut self) -> Result<()> {
+        let (start_time, environment) = (Instant::now(), &self.supervisor.environment);
+        if start_time < self.store_time {
+            return Ok(());
+        }
+        environment.lock.check_held()?;
+        let (data_dir, index, ages) = (environment.data_dir.clone(), self.index.clone(), self.ages.clone());
+        let result = spawn_blocking(move || ages.write_to(&data_dir).and(index.write_to(&data_dir))).await?;
+        self.store_time =
+            Instant::now() + MIN_STORE_INTERVAL.max(start_time.elapsed() * INTERVAL_PER_MEASUREMENT_TIME);
+        result
     }
 
     fn get_target_bytes(&self) -> u64 {
@@ -210,57 +262,48 @@ impl Remover<'_> {
         let window = self.supervisor.get_settings().scenario.get_retry_window();
         let min_age = window + Retention::compute_retry_margin(window);
         advance_ages(
-            &mut self.index.height_ages,
+            &mut self.ages.height_ages,
             now - std::mem::replace(&mut self.age_time, now),
             height,
             min_age,
         )
     }
 
-    /// Raises the floors, or returns why neither can be raised.
+    /// Raises the floor, or returns why it stays.
     async fn remove_history(
         &mut self,
         files: &NetworkFiles,
         expired_height: Height,
-        used_bytes: u64,
+        excess_bytes: u64,
     ) -> Result<Option<String>> {
         const READER_OBSTACLE: &str = "an audit, an export or a snapshot is reading the history";
-        let (data_dir, scenario) =
-            (&self.supervisor.environment.data_dir, &self.supervisor.get_settings().scenario);
+        let (data_dir, settings) = (&self.supervisor.environment.data_dir, self.supervisor.get_settings());
         if RetentionIndex::try_lock_changes(data_dir)?.is_none() {
             return Ok(Some(READER_OBSTACLE.to_owned()));
         }
-        let quorum = usize::from(scenario.get_node_count(Role::Validator) - scenario.get_fault_limit());
-        let mut excess_bytes = used_bytes - self.get_target_bytes();
-        let (mut heights, max_step_bytes) =
-            (self.index.prefix_heights.clone(), excess_bytes.max(self.limit_bytes / AUDIT_STEP_DIVISOR));
-        let removal = files.plan_shard_removal(
-            (self.index.get_audited_height(), expired_height),
-            quorum,
-            excess_bytes,
-            max_step_bytes,
-        );
-        if let Some(removal) = &removal
-            && let Some(height) = self.audit_prefix(removal.end_height).await
-        {
-            heights.push(height);
-            limit_prefix_count(&mut heights);
-            // Beyond the size, the copies do not wait for the audits of further shards.
-            let freed_bytes =
-                if used_bytes > self.limit_bytes { removal.step_bytes } else { removal.total_bytes };
-            excess_bytes = excess_bytes.saturating_sub(freed_bytes);
-        }
-        heights.drain(..files.count_dropped_prefixes(&heights, excess_bytes));
-        if heights == self.index.prefix_heights {
-            let window_s = scenario.get_retry_window().as_secs();
-            return Ok(Some(match self.audit_failure.as_ref().filter(|_| removal.is_some()) {
-                Some(AuditFailure { cause, .. }) => {
-                    format!("the audit before the removal has failed: {cause}")
-                }
-                None => format!(
-                    "the rest is within the retry window of {window_s} s or not sealed by a quorum; raise `retain`, or lower `retry_window`"
-                ),
-            }));
+        let mut heights = self.index.prefix_heights.clone();
+        if let Some(floor) = files.select_floor(&heights[1..], excess_bytes) {
+            // Release 0.5.0 has audited these prefixes.
+            heights.retain(|&height| height >= floor);
+        } else {
+            let mut ends = files.list_sealed_ends(settings.get_quorum());
+            // A joining node needs a checkpoint above the floor.
+            let max_height = ends.pop().unwrap_or_default().min(expired_height);
+            ends.retain(|&end| end <= max_height);
+            let step_bytes = excess_bytes.min(self.limit_bytes / AUDIT_STEP_DIVISOR);
+            let window_obstacle = format!(
+                "the rest is within the retry window of {} s or not sealed by a quorum; raise `retain`, or lower `retry_window`",
+                settings.scenario.get_retry_window().as_secs()
+            );
+            let Some(end_height) = files.select_floor(&ends, step_bytes) else {
+                return Ok(Some(window_obstacle));
+            };
+            match self.audit_prefix(end_height).await {
+                // A prefix ends at the next commit proof, which is much younger after a stall.
+                Ok(height) if height > max_height => return Ok(Some(window_obstacle)),
+                Ok(height) => heights = vec![height],
+                Err(cause) => return Ok(Some(format!("the audit before the removal has failed: {cause}"))),
+            }
         }
         let Some(_lock) = RetentionIndex::try_lock_changes(data_dir)? else {
             return Ok(Some(READER_OBSTACLE.to_owned()));
@@ -272,42 +315,37 @@ impl Remover<'_> {
     async fn store_heights(&mut self, prefix_heights: Vec<Height>) -> Result<()> {
         let Supervisor { environment, .. } = self.supervisor;
         environment.lock.check_held()?;
-        let (data_dir, scenario, mut index) = (
-            environment.data_dir.clone(),
-            self.supervisor.get_settings().scenario.clone(),
-            self.index.clone(),
-        );
-        index.prefix_heights = prefix_heights;
-        let store_index = move || {
-            let result =
-                index.write_to(&data_dir).and_then(|()| RetentionFloors::read_from(&data_dir, &scenario));
-            // A write that has failed may still have replaced the file.
-            anyhow::Ok((RetentionIndex::read_from(&data_dir)?.prefix_heights, result))
+        let (data_dir, scenario) =
+            (environment.data_dir.clone(), self.supervisor.get_settings().scenario.clone());
+        let index = RetentionIndex::new(self.index.copy_id, prefix_heights);
+        // After a failure no node has the new floor, and the former one still has its files.
+        let write_index = move || {
+            index.write_to(&data_dir)?;
+            let floors = RetentionFloors::read_from(&data_dir, &scenario)?;
+            if let Err(error) = index.remove_unlisted_files(&data_dir) {
+                tracing::warn!("{error:#}");
+            }
+            anyhow::Ok((index, floors))
         };
         let floors;
-        (self.index.prefix_heights, floors) = spawn_blocking(store_index).await??;
-        let RetentionFloors { retention, kept_draws, .. } = floors?;
-        tracing::info!(
-            "keeping the blocks from height {} and the shards from height {}",
-            retention.first_height,
-            retention.first_shard_height
-        );
+        (self.index, floors) = spawn_blocking(write_index).await??;
+        tracing::info!("keeping the history from height {}", floors.retention.first_height);
         {
-            let floors = &mut self.supervisor.state.lock().retention;
-            (floors.retention, floors.kept_draws) = (retention, kept_draws);
+            let state = &mut self.supervisor.state.lock().retention;
+            *state = RetentionFloors { excess_cause: state.excess_cause.take(), ..floors };
         }
         self.supervisor.send_directives()
     }
 
-    /// The end of the new prefix; `None` after a failure.
-    async fn audit_prefix(&mut self, min_height: Height) -> Option<Height> {
+    /// The end of the new prefix, or the cause of the last failure.
+    async fn audit_prefix(&mut self, min_height: Height) -> Result<Height, String> {
         let start_time = Instant::now();
-        if self.audit_failure.as_ref().is_some_and(|failure| start_time < failure.retry_time) {
-            return None;
+        if let Some(failure) = self.audit_failure.as_ref().filter(|failure| start_time < failure.retry_time) {
+            return Err(failure.cause.clone());
         }
         let min_height = self.audit_failure.as_ref().map_or(min_height, |failure| failure.min_height);
         let draw_height = find_aged_height(
-            &self.index.height_ages,
+            &self.ages.height_ages,
             self.supervisor.get_settings().scenario.get_retry_window(),
         );
         let request = PrefixRequest {
@@ -317,12 +355,12 @@ impl Remover<'_> {
         };
         let result = run_audit_process(request).await;
         self.audit_failure = result.as_ref().err().map(|error| {
-            tracing::warn!("the shards up to height {min_height} stay: {error:#}");
+            tracing::warn!("the history up to height {min_height} stays: {error:#}");
             let retry_time =
-                Instant::now() + REMOVAL_DELAY + start_time.elapsed() * RETRY_DELAY_PER_AUDIT_TIME;
+                Instant::now() + MIN_RETRY_DELAY + start_time.elapsed() * RETRY_DELAY_PER_AUDIT_TIME;
             AuditFailure { cause: format!("{error:#}"), min_height, retry_time }
         });
-        result.ok()
+        result.map_err(|error| format!("{error:#}"))
     }
 }
 

@@ -1,5 +1,6 @@
-//! Decides what to remove: the validators' old shards first, and the gateways' copies and the blocks last.
+//! Decides how far the floor moves.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use wildgate_control::retention::HeightAge;
@@ -8,7 +9,6 @@ use wildgate_types::Height;
 
 /// The ages that are kept per retry window.
 const AGE_COUNT: u32 = 32;
-const MAX_PREFIX_COUNT: usize = 32;
 
 /// Adds `elapsed` to `ages`, and records `committed_height`. Returns the highest height that is at least `min_age` old.
 pub(super) fn advance_ages(
@@ -32,86 +32,43 @@ pub(super) fn find_aged_height(ages: &[HeightAge], min_age: Duration) -> Height 
     ages.iter().rfind(|age| u128::from(age.age_ms) >= min_age.as_millis()).map_or(Height(0), |age| age.height)
 }
 
-/// The sealed files of each node.
+/// The files above the floor.
 pub(super) struct NetworkFiles {
+    /// The sealed segments of each validator.
     pub validators: Vec<Vec<SegmentFiles>>,
-    pub gateways: Vec<Vec<SegmentFiles>>,
-}
-
-fn count_all_bytes(files: &SegmentFiles) -> u64 {
-    files.block_bytes + files.data_bytes
-}
-
-fn sum_bytes(
-    nodes: &[Vec<SegmentFiles>],
-    after: Height,
-    last_height: Height,
-    get_bytes: fn(&SegmentFiles) -> u64,
-) -> u64 {
-    let is_covered = |files: &&SegmentFiles| files.last_height > after && files.last_height <= last_height;
-    nodes.iter().flatten().filter(is_covered).map(get_bytes).sum()
-}
-
-/// The next removal of shards.
-#[derive(Debug, PartialEq)]
-pub(super) struct ShardRemoval {
-    pub end_height: Height,
-    /// What it frees.
-    pub step_bytes: u64,
-    /// What it and the following ones can free by now.
-    pub total_bytes: u64,
-}
-
-/// Each prefix stores a checkpoint. This drops the one whose neighbors are closest.
-pub(super) fn limit_prefix_count(heights: &mut Vec<Height>) {
-    let gaps = heights.windows(3).map(|neighbors| neighbors[2].0 - neighbors[0].0);
-    if let Some((_, index)) = gaps.zip(1..).min().filter(|_| heights.len() > MAX_PREFIX_COUNT) {
-        heights.remove(index);
-    }
+    /// Those of each gateway, and of each copy of the archive.
+    pub copies: Vec<Vec<SegmentFiles>>,
+    pub other_bytes: u64,
 }
 
 impl NetworkFiles {
-    /// It frees `excess_bytes`, unless `max_height` prevents that, or it has covered `max_step_bytes` of the validators' files.
-    pub fn plan_shard_removal(
-        &self,
-        (audited_height, max_height): (Height, Height),
-        quorum: usize,
-        excess_bytes: u64,
-        max_step_bytes: u64,
-    ) -> Option<ShardRemoval> {
-        // A joining node needs a checkpoint above the floors, and a node may still be sealing its last file.
-        let mut sealed: Vec<_> = self
-            .validators
-            .iter()
-            .filter_map(|files| Some((files.iter().nth_back(1)?.last_height, files)))
-            .collect();
-        sealed.sort_by_key(|(height, _)| std::cmp::Reverse(*height));
-        let (sealed_height, files) = sealed.get(quorum - 1)?;
-        let ends = files.iter().map(|files| files.last_height);
-        let ends =
-            Vec::from_iter(ends.filter(|&end| end > audited_height && end <= max_height.min(*sealed_height)));
-        let count_shard_bytes =
-            |end| sum_bytes(&self.validators, audited_height, end, |files| files.data_bytes);
-        let is_too_little = |&end: &Height| {
-            count_shard_bytes(end) < excess_bytes
-                && sum_bytes(&self.validators, audited_height, end, count_all_bytes) < max_step_bytes
-        };
-        let last_end = *ends.last()?;
-        let end_height = ends.get(ends.partition_point(is_too_little)).copied().unwrap_or(last_end);
-        Some(ShardRemoval {
-            end_height,
-            step_bytes: count_shard_bytes(end_height),
-            total_bytes: count_shard_bytes(last_end),
-        })
+    /// What a floor at `height` frees.
+    pub fn count_bytes_up_to(&self, height: Height) -> u64 {
+        let segments = self.validators.iter().chain(&self.copies).flatten();
+        let removed = segments.filter(|files| files.last_height <= height);
+        removed.map(|files| files.block_bytes + files.data_bytes).sum()
     }
 
-    /// How many of `prefix_heights` to drop, so that `excess_bytes` are freed. The last one stays.
-    pub fn count_dropped_prefixes(&self, prefix_heights: &[Height], excess_bytes: u64) -> usize {
-        let is_too_little = |&end: &Height| {
-            let count_bytes = |nodes| sum_bytes(nodes, prefix_heights[0], end, count_all_bytes);
-            count_bytes(&self.validators) + count_bytes(&self.gateways) < excess_bytes
-        };
-        prefix_heights.partition_point(is_too_little).min(prefix_heights.len() - 1)
+    pub fn count_all_bytes(&self) -> u64 {
+        self.other_bytes + self.count_bytes_up_to(Height(u64::MAX))
+    }
+
+    /// The segments' ends that a quorum has sealed, ascending.
+    pub fn list_sealed_ends(&self, quorum: usize) -> Vec<Height> {
+        let list_ends =
+            |segments: &Vec<SegmentFiles>| Vec::from_iter(segments.iter().map(|files| files.last_height));
+        let mut ends: Vec<_> = self.validators.iter().map(list_ends).collect();
+        // A validator that has joined from a checkpoint lacks the lower ones.
+        let all_ends = BTreeSet::from_iter(ends.iter().flatten().copied());
+        ends.sort_by_key(|ends| std::cmp::Reverse(ends.last().copied()));
+        let sealed_height = ends.get(quorum - 1).and_then(|ends| ends.last());
+        all_ends.into_iter().filter(|end| Some(end) <= sealed_height).collect()
+    }
+
+    /// The first of the ascending `heights` that frees `byte_count`, or else the last one.
+    pub fn select_floor(&self, heights: &[Height], byte_count: u64) -> Option<Height> {
+        let index = heights.partition_point(|&height| self.count_bytes_up_to(height) < byte_count);
+        heights.get(index).or(heights.last()).copied()
     }
 }
 
@@ -149,49 +106,23 @@ mod tests {
         let list_segments = |count| (0..count).map(create_segment).collect();
         NetworkFiles {
             validators: segment_counts.map(list_segments).into(),
-            gateways: vec![list_segments(9)],
+            copies: vec![list_segments(9)],
+            other_bytes: 0,
         }
     }
 
     #[test]
-    fn shards_go_only_as_far_as_needed_and_below_the_window_and_the_checkpoints_of_a_quorum() {
-        for (segment_counts, max_height, excess_bytes, expected) in [
-            ([9; 4], 99, 41, Some(30)),
-            ([9; 4], 99, 999, Some(50)),
-            ([9; 4], 39, 999, Some(30)),
-            ([9; 4], 19, 999, None),
-            ([9, 0, 4, 9], 99, 999, Some(30)),
-            ([9, 0, 0, 9], 99, 999, None),
-        ] {
-            let removal = create_files(segment_counts).plan_shard_removal(
-                (Height(10), Height(max_height)),
-                3,
-                excess_bytes,
-                170,
-            );
-            let end = removal.map(|removal| removal.end_height);
-            assert_eq!(end, expected.map(Height), "{segment_counts:?} {max_height} {excess_bytes}");
+    fn only_the_ends_that_a_quorum_has_sealed_can_become_the_floor() {
+        for (segment_counts, expected) in [([9; 4], Some(90)), ([9, 0, 4, 9], Some(40)), ([9, 0, 0, 9], None)]
+        {
+            assert_eq!(create_files(segment_counts).list_sealed_ends(3).pop(), expected.map(Height));
         }
     }
 
     #[test]
-    fn the_stored_prefixes_are_bounded_and_keep_both_floors() {
-        let mut heights = vec![Height(0)];
-        for height in 1..=1_000 {
-            heights.push(Height(height));
-            limit_prefix_count(&mut heights);
-        }
-        assert_eq!(
-            (heights.len(), heights[0].0, heights[MAX_PREFIX_COUNT - 1].0),
-            (MAX_PREFIX_COUNT, 0, 1_000)
-        );
-        assert!(heights.windows(2).all(|pair| pair[1].0 - pair[0].0 <= 64), "{heights:?}");
-    }
-
-    #[test]
-    fn copies_go_only_as_far_as_needed_and_never_above_the_shards() {
-        let count_dropped =
-            |bytes| create_files([9; 4]).count_dropped_prefixes(&[0, 10, 20, 30].map(Height), bytes);
-        assert_eq!([1, 55, 56, 999].map(count_dropped), [1, 1, 2, 3]);
+    fn the_floor_moves_only_as_far_as_needed() {
+        let select_floor =
+            |bytes| create_files([9; 4]).select_floor(&[10, 20, 30].map(Height), bytes).unwrap().0;
+        assert_eq!([1, 55, 56, 999].map(select_floor), [10, 10, 20, 30]);
     }
 }
