@@ -13,6 +13,8 @@ write queue's 384 MiB, and the backlog never got there. It formed in two other p
 An [earlier entry](gateway-overload.md) rejected a queue that is limited by time, because an outage of 30 s must need no retry. So the design must tell an overload from
 an outage, from the backlog that an outage leaves, from a burst, and from a network that is merely slow.
 
+The rule for the validators' backlog has since been [replaced](queue-limit.md). The rest of this entry still holds.
+
 ## The design
 
 | Part | Signal | Why not something simpler |

@@ -15,21 +15,11 @@ from harness.connections import build_write_head, parse_address, read_message
 from harness.records import build_bet
 
 
-@pytest.mark.parametrize(
-    "has_view_changes",
-    [False, pytest.param(True, marks=pytest.mark.open_bug("no write was refused", is_intermittent=True))],
-)
-def test_backlog_is_limited_by_the_commit_rate(start_network, has_view_changes):
+def test_backlog_is_limited_by_the_commit_rate(network):
     """64 clients keep at most 64 MB queued, of which the validators commit 8 MiB in 0.6 s."""
-    network = start_network("" if has_view_changes else "epoch_length = 1000")
     saved_receipt = network.save_records(key="saved")
     fault_id = network.inject_fault("delay", validators="all", delay="300ms")
     data, indexes, responses = base64.b85encode(os.urandom(800_000)).decode(), itertools.count(), {}
-    if not has_view_changes:
-        # The new delay may fail a view. The delivery window then reopens with commits 1.2 s apart, whose backlog is
-        # exempt like that of an outage. These writes reopen it, and are too few for an overload.
-        map_concurrently(network.save_values, [[data] * 2] * 10)
-    earlier_count = 1 if has_view_changes else 21
 
     def write_record():
         key = str(next(indexes))
@@ -45,9 +35,26 @@ def test_backlog_is_limited_by_the_commit_rate(start_network, has_view_changes):
     assert {response.status for response in responses.values()} - {429} == {200}
     saved_count = len(responses) - len(refusals)
     position = network.save_records([build_bet(data)])["first_position"]
-    assert position == earlier_count + saved_count, "a refused write was saved"
+    assert position == 1 + saved_count, "a refused write was saved"
     assert refusals, "no write was refused"
     assert any("wait for their commit" in detail for detail in refusals), refusals
+
+
+@pytest.mark.parametrize("delay_ms", [10, 280, 700])
+def test_sustained_load_is_not_refused_when_commits_slow_down(start_network, delay_ms):
+    """8 MB/s are offered while the commit latency rises to about 7 times the delay. The window holds 16 s of them."""
+    fault = '[[faults]]\ntype = "delay"\nvalidators = "all"\ndelay = "{}ms"\nat = "{}s"\nduration = "{}s"\n'
+    steps = [fault.format(delay_ms * step // 4, 2 * step, 2 if step < 4 else 600) for step in range(1, 5)]
+    network, data, responses = start_network("".join(steps)), "x" * 400_000, []
+
+    def write_record(index):
+        time.sleep(index / 20)
+        responses.append(network.write_records([build_bet(data)], str(index), timeout_s=120))
+
+    map_concurrently(write_record, range(500))
+
+    assert [response.body for response in responses if response.status == 429] == []
+    assert network.get_status()["record_count"] == sum(response.status == 200 for response in responses) == 500
 
 
 def test_requests_that_wait_for_the_parser_are_refused(stack, start_network):

@@ -313,6 +313,11 @@ impl Client {
         self.queue.writes.lock().check_capacity(byte_count)
     }
 
+    /// The size of the requests that are not in a batch yet.
+    pub fn get_queued_bytes(&self) -> usize {
+        self.queue.writes.lock().get_byte_count()
+    }
+
     /// Gets `round` committed once it is due, even if leaders omit it. The client does this by itself
     /// for the draws that it writes.
     pub async fn request_round(&self, round: Round) {

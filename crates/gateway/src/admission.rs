@@ -109,10 +109,13 @@ impl WriteAdmitter {
     /// its body, and a retry of a known key needs no space. Call it on the request's HTTP thread.
     pub fn check_capacity(&self, key: Option<&str>, body_bytes: usize) -> Result<(), Problem> {
         let result = self.client.check_capacity(body_bytes + body_bytes / 2).map_err(convert_write_error);
-        let result = result.and_then(|()| {
-            self.shedder.check_write(&self.client.get_status(), key, body_bytes).map_err(create_overload)
-        });
-        result.or_else(|problem| self.is_retry(key.map(ShortHash::hash_key))?.then_some(()).ok_or(problem))
+        let result = result
+            .and_then(|()| self.shedder.check_write(&self.client, key, body_bytes).map_err(create_overload));
+        if result.is_ok() || self.is_retry(key.map(ShortHash::hash_key))? {
+            return Ok(());
+        }
+        self.shedder.record_refusal(key, body_bytes);
+        result
     }
 
     /// Whether a write with this key is queued or saved. Only the holder of the write lease knows that.

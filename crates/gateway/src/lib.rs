@@ -25,6 +25,7 @@ mod local_log;
 mod log_trace;
 mod maintenance;
 mod payloads;
+mod queue_limit;
 mod read_runtime;
 mod refused_keys;
 mod repair_pacer;

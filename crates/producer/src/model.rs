@@ -101,6 +101,8 @@ pub struct ClientStatus {
     pub committed_height: Height,
     pub view: View,
     pub leader: Option<ValidatorIndex>,
+    /// False while the limit on a leader's uncommitted bytes grows again after a failed view.
+    pub has_maximum_window: bool,
     pub counters: ClientCounters,
     /// Increases when the client has room for due rounds that it had to drop. Its owner then requests all rounds again.
     pub round_rescan_count: u64,

@@ -244,6 +244,7 @@ impl<Reply> Producer<Reply> {
             committed_height: self.get_height(),
             view: self.light_client.get_view(),
             leader: self.light_client.get_leader(),
+            has_maximum_window: self.delivery.window.is_at_maximum(),
             counters: self.counters,
             round_rescan_count: self.beacon.round_rescan_count,
             required_payload_height: self.beacon.cutoffs.get_required_payload_height(),

@@ -93,6 +93,10 @@ impl<Reply> WriteQueue<Reply> {
         self.writes.is_empty()
     }
 
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
     pub(crate) fn has_full_batch(&self) -> bool {
         self.byte_count >= self.batch_bytes
     }

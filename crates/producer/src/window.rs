@@ -26,6 +26,10 @@ impl DeliveryWindow {
         self.byte_count
     }
 
+    pub fn is_at_maximum(&self) -> bool {
+        self.byte_count == MAX_IN_FLIGHT_PAYLOAD_BYTES
+    }
+
     pub fn record_failed_view(&mut self) {
         self.byte_count = MIN_WINDOW_BYTES;
     }

@@ -1,0 +1,51 @@
+# Limiting the queue behind the window, not the backlog
+
+## The problem
+
+The [first load shedder](load-shedding.md) limited all uncommitted bytes to the commit rate times a *base latency*. Model testers showed that it
+[refused a load that the network sustains](bugs/shedder-refuses-sustainable-load.md), for as long as that load lasted, and that it
+[took an overload for an outage](bugs/overload-after-leader-change-is-not-refused.md). It had four rules that worked against each other: the start of an
+overload, the base latency, the exemption of an outage's backlog, and the reserve.
+
+The cause is the feedback. A limit on the bytes in flight lowers the commit rate, and the next limit is computed from that rate. Any underestimate of the latency
+then sustains itself. And the base latency can only be measured by draining the pipeline, which means refusing writes that the network could take.
+
+## The invariant
+
+**A write is refused only while earlier ones wait behind the producer's window.** The leader then has all that it may get, so a refusal cannot lower the
+commit rate, whatever the estimates say. A wrong estimate only moves a wait from the gateway's queue to the client's retry.
+
+One rule decides: refuse while the queue exceeds 250 ms of the capacity, and writes arrive at over 80% of the capacity. Without an estimate of the capacity, nothing is refused.
+An outage needs no rule of its own. It produces no sample, and its backlog drains while the arrivals are below the capacity.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Also take base latencies behind the reserve's own backlog (the testers' patch) | Their p99 fell from 30 s to 12 to 14 s. An overload still starts at a sustainable load. Not taken. |
+| Count the latency in blocks instead of seconds | On a saturated core the blocks grow, and a write still takes three of them. It says the same as a full window. Not built. |
+| Refuse when the backlog has not shrunk over two spans of commits | It needs six commits, which is 13 s of backlog at five times the capacity of one core. Not built. |
+| Admit 80% of the capacity while the queue is long | The backlog from before the detection would drain at a fifth of the speed. Not built. |
+| **A limit on the queue, and the arrival rate as the test for an outage** | Taken. |
+
+The first entry had dropped this signal because it starts only behind 4 s of writes on a slow core. That is now the price: see [Cost](#cost).
+
+## Estimating the capacity
+
+A sample is the time between commits, at least 250 ms, and the bytes of those commits. The seeded model in `queue_limit/tests.rs` has the window, its slow start and three chained
+blocks, at latencies from 50 ms to 5 s. It refuted four versions before any process ran:
+
+| Wrong guess | What the model showed | Now |
+|---|---|---|
+| A sample over 4 times the median is a stall | The window holds two full blocks, so blocks go full, full, empty, and the gaps alternate, as 0.6 and 3 s. Every long gap was dropped, the capacity was 5 times too high, and nothing was refused. | The upper quartile |
+| Two samples suffice | The two commits after a stall have the small blocks from before it, while their rounds carry full ones. The estimate was a fifteenth of the capacity. | The first two are skipped |
+| Four samples outweigh those two | One seed in 166 still refused a load of 58%. | The same |
+| A sample without a full queue shows spare capacity | During refusals each commit empties the queue, and a short round ends before it refills. The evidence decayed, and the queue grew again. | The previous sample's queue counts too |
+
+Samples with a reduced window, after a failed view, neither count nor expire the others. So an overload stays limited across changes of leader. The final version passed 1,000 seeds of each property; CI runs 50.
+
+## Cost
+
+- An admitted write can wait for a whole window: 16 MiB of compressed batches, or about 125,000 game records. On a link of 4 Mbit/s that is over 30 s, so a write gets 504 before any gets 429.
+- The capacity takes four commits to measure. The backlog from that time is drained by refusing every new write.
+- A load of over 80% of the capacity is refused while the backlog of an outage drains.
