@@ -12,10 +12,10 @@ use anyhow::anyhow;
 use rayon::prelude::*;
 use wildgate_control::history::MachineHistory;
 use wildgate_control::lock::is_running;
-use wildgate_control::retention::RetentionIndex;
 use wildgate_control::{DataDir, NetworkDescriptor};
 use wildgate_directory::receipt_file::{has_last_receipt, read_receipt_height};
 use wildgate_payload::restore_payload;
+use wildgate_snapshot::ArchivedRecords;
 use wildgate_storage::{LogChain, LogReader, StorageError};
 use wildgate_types::counts::format_count;
 use wildgate_types::{
@@ -45,8 +45,7 @@ pub struct LocalLogs {
     receipt_height: Height,
     /// Whether the logs were copied from a running network, and so are from different moments.
     is_running_copy: bool,
-    /// The shards up to this height are removed.
-    audited_height: Height,
+    archived: ArchivedRecords,
 }
 
 /// `Ok(Err(_))` describes a log that is absent or destroyed, which the promises allow.
@@ -136,19 +135,6 @@ impl LocalLogs {
 
     fn list_gateway_logs(&self) -> impl Iterator<Item = &LogReader> {
         self.logs.iter().filter(|log| matches!(log.owner, Peer::Producer(_))).map(|log| &log.reader)
-    }
-
-    fn read_gateway_copy(&self, height: Height) -> Result<Vec<Blob>, AuditError> {
-        let read_payloads = |log: &LogReader| match log.read_data(height)? {
-            BlockData::Payloads(payloads) => {
-                Some(payloads.into_iter().map(|payload| payload.bytes).collect())
-            }
-            BlockData::Shards(_) => None,
-        };
-        let payloads = self.list_gateway_logs().find_map(read_payloads);
-        Ok(payloads.ok_or_else(|| {
-            anyhow!("height {height} has no shards any more, and no gateway has its records")
-        })?)
     }
 
     /// An older copy of a log is intact, but lacks votes that the certificates in the other logs have.
@@ -271,7 +257,7 @@ impl LocalLogs {
             heads,
             receipt_height: Height(0),
             is_running_copy,
-            audited_height: RetentionIndex::read_from(data_dir)?.get_audited_height(),
+            archived: ArchivedRecords::open(data_dir, committee.get_network_id())?,
         };
         // A network that `descriptor` describes as stopped may have resumed since.
         local_logs.reopen_shorter_logs(data_dir);
@@ -296,8 +282,12 @@ impl LocalLogs {
 
     fn restore_block(&self, block: &Block) -> Result<Vec<Blob>, AuditError> {
         let (height, hash) = (block.get_height(), block.compute_hash());
-        if height <= self.audited_height {
-            return self.read_gateway_copy(height);
+        if self.archived.contains_height(height) {
+            let payloads = self.archived.read_payloads(block)?;
+            let payloads = payloads.ok_or_else(|| {
+                anyhow!("height {height} has no shards, and no copy of its records is intact")
+            })?;
+            return Ok(payloads.into_iter().map(|payload| payload.bytes).collect());
         }
         let required_count = usize::from(self.committee.get_parameters().data_shards);
         let mut shards_by_batch = vec![Vec::new(); block.batches.len()];
@@ -368,12 +358,8 @@ impl NetworkLogs for LocalLogs {
         holders.count() >= self.committee.get_parameters().data_shards.into()
     }
 
-    fn has_gateway_copy(&self, first_height: Height, last_height: Height) -> bool {
-        self.list_gateway_logs().any(|log| {
-            log.get_first_height() <= first_height
-                && log.get_committed_height() >= last_height
-                && log.list_missing_heights(first_height, 1).iter().all(|&height| height > last_height)
-        })
+    fn find_copy_start(&self) -> anyhow::Result<(Height, Option<String>)> {
+        self.archived.find_copy_start(|height| NetworkLogs::read_block(self, height))
     }
 
     fn restore_payloads(&self, blocks: &[Block]) -> Result<Vec<Blob>, AuditError> {

@@ -116,12 +116,14 @@ fn audit_network(
         // Only a copy of the log needs the records that an earlier audit has covered.
         let is_copied = output.0.is_some() || read_logs.is_some();
         let audited_height = index.get_audited_height();
-        let prefix_height = if is_copied { find_copy_start(&index, logs.as_ref()) } else { audited_height };
+        let (prefix_height, omission) =
+            if is_copied { logs.find_copy_start()? } else { (audited_height, None) };
+        report.notes.extend(omission.map(|cause| format!("the copy lacks retained records: {cause}")));
         let prefix = Prefix::read_from(&data_dir, prefix_height)?;
         if audited_height > Height(0) {
-            report.notes.push(format!(
-                "heights 1 to {audited_height} were audited before `retain` removed their shards"
-            ));
+            report
+                .notes
+                .push(format!("heights 1 to {audited_height} were audited before `retain` removed them"));
         }
         output.write_header(&committee, &data_dir, prefix.checkpoint.as_deref())?;
         let chain = verify_chain(&committee, logs.as_ref(), &prefix, logs.get_proof().as_ref(), &mut output)?;
@@ -194,13 +196,6 @@ fn audit_network(
         }
         Ok(())
     })
-}
-
-/// The end of the shortest prefix after which the shards and the gateways' copies have every record.
-fn find_copy_start(index: &RetentionIndex, logs: &dyn NetworkLogs) -> Height {
-    let ranges = index.prefix_heights.windows(2).rev();
-    let copied_ranges = ranges.take_while(|range| logs.has_gateway_copy(range[0].get_next(), range[1]));
-    copied_ranges.last().map_or(index.get_audited_height(), |range| range[0])
 }
 
 /// Verifies the blocks after `prefix` that `proof` commits.

@@ -29,12 +29,12 @@ pub(crate) trait NetworkLogs {
         true
     }
 
-    /// Whether a gateway has every payload from `first_height` to `last_height`.
-    fn has_gateway_copy(&self, _first_height: Height, _last_height: Height) -> bool {
-        false
+    /// See [`wildgate_snapshot::ArchivedRecords::find_copy_start`].
+    fn find_copy_start(&self) -> anyhow::Result<(Height, Option<String>)> {
+        Ok((Height(0), None))
     }
 
-    /// The payload of each batch of `blocks`, restored from verified shards. Where `retain` has removed those, it is a
-    /// gateway's copy.
+    /// The payload of each batch of `blocks`, restored from verified shards. Where release 0.5.0 has removed those, it is
+    /// the archive's copy.
     fn restore_payloads(&self, blocks: &[Block]) -> Result<Vec<Blob>, AuditError>;
 }

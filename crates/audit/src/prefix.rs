@@ -83,8 +83,9 @@ impl Prefix {
     pub fn read_from(data_dir: &DataDir, height: Height) -> Result<Self> {
         let Some(stored) = AuditedPrefix::read_from(data_dir, height)? else { return Ok(Self::default()) };
         let describe_failure = || format!("cannot read the audited prefix of height {height}");
-        let mut totals: PrefixTotals =
+        let totals: Option<PrefixTotals> =
             serde_json::from_value(stored.totals).with_context(describe_failure)?;
+        let mut totals = totals.unwrap_or_default();
         let key_bytes = read_retention_file(data_dir, &AuditedPrefix::build_key_name(height))?;
         let key_uses = key_bytes.map(|bytes| borsh::from_slice(&bytes)).transpose();
         totals.keys.key_uses = key_uses.with_context(describe_failure)?.unwrap_or_default();

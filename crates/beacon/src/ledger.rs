@@ -348,6 +348,14 @@ impl BeaconLedger {
         next_batches.find(|batch| batch.height == height).map(|batch| batch.block_hash)
     }
 
+    /// The first positions of the batches at `height` whose draws wait for a cutoff.
+    pub fn list_uncovered_positions(&self, height: Height) -> Vec<Position> {
+        let batches = self.cutoffs.get_uncovered_batches().values();
+        let batches =
+            batches.flat_map(|batches| batches.list_from(height).take_while(|batch| batch.height == height));
+        batches.map(|batch| batch.first_position).collect()
+    }
+
     pub(crate) fn get_cutoffs(&self) -> &DrawCutoffs {
         &self.cutoffs
     }

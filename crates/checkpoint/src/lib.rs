@@ -11,8 +11,10 @@ mod restore;
 mod sealing;
 mod serving;
 
+pub use boundaries::SegmentLimits;
 pub use fetcher::HistoryFetcher;
 pub use join::{JoinState, fetch_checkpoint, measure_extent};
 pub use maintenance::{MaintainedLog, Maintenance, compute_floors};
 pub use restore::{RestoredChain, open_log};
+pub use sealing::seal_segments;
 pub use serving::build_reply;

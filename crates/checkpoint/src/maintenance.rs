@@ -1,6 +1,6 @@
 //! The one task that changes a log's sealed segments: it removes, seals, restores and scrubs them, in that order.
 //!
-//! No step is needed for safety, so a failed one is logged and repeated later.
+//! No step is needed for safety, so a failed one is logged and repeated later, and the others still run.
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -22,7 +22,7 @@ use wildgate_types::{Committee, Height, Peer, Retention};
 use crate::HistoryFetcher;
 use crate::boundaries::{MAX_SEGMENT_HEIGHT_COUNT, SegmentLimits};
 use crate::join::measure_extent;
-use crate::sealing::{SealSchedule, seal_segments};
+use crate::sealing::{SealSchedule, check_free_space, seal_segments};
 
 const RETRY_DELAY: Duration = Duration::from_secs(4);
 /// The rate at which all nodes together read full segments again.
@@ -38,10 +38,8 @@ pub trait MaintainedLog: SharedLog + Send + Sync + 'static {
     fn request_repair(&self);
 }
 
-pub fn compute_floors(owner: Peer, retention: Retention) -> Floors {
-    let is_validator = matches!(owner, Peer::Validator(_));
-    let shard_height = if is_validator { retention.first_shard_height } else { Height(0) };
-    Floors { block_height: retention.first_height, data_height: retention.first_height.max(shard_height) }
+pub fn compute_floors(retention: Retention) -> Floors {
+    Floors { block_height: retention.first_height, data_height: retention.first_shard_height }
 }
 
 #[derive(Clone)]
@@ -92,7 +90,7 @@ impl Maintenance {
             let (Some(reader), retention) = (log.get_reader(), self.faults.borrow().retention) else {
                 continue;
             };
-            let (height, floors) = (reader.get_committed_height(), compute_floors(self.owner, retention));
+            let (height, floors) = (reader.get_committed_height(), compute_floors(retention));
             // The extent visits all uncommitted blocks, so the comparison of the heights comes first.
             if Instant::now() >= exit_time
                 && height < retention.first_height
@@ -104,34 +102,36 @@ impl Maintenance {
                 ));
             }
             let fill = self.limits.compute_fill(reader.get_sealed_height(), reader.measure_unsealed());
-            let run_steps = async {
-                if [applied_floors, reader.get_floors()] != [floors; 2] {
-                    let reader = reader.clone();
-                    run_in_background(move || Ok(reader.apply_floors(floors)?)).await?;
-                    applied_floors = floors;
-                    log.request_repair();
-                }
-                if schedule.poll_turn(Instant::now(), fill, height) {
-                    let (log, Self { owner, directory, limits, .. }) = (log.clone(), self.clone());
-                    let seal = move || seal_segments(&*log, owner, &directory, &limits);
-                    run_in_background(seal).await.context("cannot seal a segment")?;
-                    // The active file may have had heights below the floors.
-                    applied_floors = Floors::default();
-                }
-                if !reader.has_all_blocks() {
-                    self.restore_blocks(&log, &reader, &fetcher)
-                        .await
-                        .context("cannot restore old blocks")?;
-                    log.request_repair();
-                    delay = Some(Duration::ZERO);
-                } else if Instant::now() >= scrub_time {
-                    let indexes = scrub_index..scrub_index + scrubbed_count;
-                    (scrub_time, scrub_index) = (Instant::now() + scrub_interval, indexes.end);
-                    scrub_segments(&*log, reader, indexes).await?;
-                }
-                anyhow::Ok(())
-            };
-            if let Err(error) = run_steps.await {
+            let mut results = Vec::new();
+            if [applied_floors, reader.get_floors()] != [floors; 2] {
+                let reader = reader.clone();
+                let result = run_in_background(move || Ok(reader.apply_floors(floors)?)).await;
+                results.push(result.inspect(|()| applied_floors = floors));
+                log.request_repair();
+            }
+            if schedule.poll_turn(Instant::now(), fill, height) {
+                let (log, reader, Self { owner, directory, limits, .. }) =
+                    (log.clone(), reader.clone(), self.clone());
+                let seal = move || {
+                    check_free_space(&directory, &limits, &reader)?;
+                    seal_segments(&*log, owner, &directory, &limits)
+                };
+                results.push(run_in_background(seal).await.context("cannot seal a segment"));
+                // The active file may have had heights below the floors.
+                applied_floors = Floors::default();
+            }
+            if !reader.has_all_blocks() {
+                results.push(
+                    self.restore_blocks(&log, &reader, &fetcher).await.context("cannot restore old blocks"),
+                );
+                log.request_repair();
+                delay = Some(Duration::ZERO);
+            } else if Instant::now() >= scrub_time {
+                let indexes = scrub_index..scrub_index + scrubbed_count;
+                (scrub_time, scrub_index) = (Instant::now() + scrub_interval, indexes.end);
+                results.push(scrub_segments(&*log, reader, indexes).await);
+            }
+            for error in results.into_iter().filter_map(Result::err) {
                 tracing::warn!("{error:#}");
                 delay = Some(RETRY_DELAY);
             }

@@ -56,7 +56,7 @@ impl SealSchedule {
 }
 
 /// Sealing copies the active file. A node that filled the disk with that would stop the validators that share it.
-fn check_free_space(directory: &Path, limits: &SegmentLimits, reader: &LogReader) -> anyhow::Result<()> {
+pub fn check_free_space(directory: &Path, limits: &SegmentLimits, reader: &LogReader) -> anyhow::Result<()> {
     let (free_bytes, required_bytes) =
         (read_free_bytes(directory).unwrap_or(u64::MAX), limits.estimate_bytes(reader.measure_unsealed()));
     ensure!(
@@ -75,7 +75,6 @@ pub fn seal_segments(
 ) -> anyhow::Result<()> {
     let mut rotation = log.with_log(|log| Rotation::new(log, owner))?;
     let reader = rotation.get_reader().clone();
-    check_free_space(directory, limits, &reader)?;
     let (mut chain, sealed_height) =
         (RestoredChain::new(directory, &limits.committee), reader.get_sealed_height());
     if let Some(bytes) = reader.read_checkpoint()? {

@@ -154,6 +154,12 @@ impl NetworkOptions {
             // A preset only prefers these values, so those of genesis stay.
             requested.epoch_length = None;
             requested.beacon_mode = self.beacon_mode.unwrap_or(stored.beacon_mode);
+            // A preset selects faults, and says nothing about the deployment.
+            requested.retain = requested.retain.or(stored.retain);
+            requested.retry_window = stored.retry_window;
+            requested.tuning.clone_from(&stored.tuning);
+            requested.allowed_hosts.clone_from(&stored.allowed_hosts);
+            requested.allowed_origins.clone_from(&stored.allowed_origins);
         }
         let (stored_keys, mut keys) = (json!(stored), json!(requested));
         let (default_keys, option_keys) =

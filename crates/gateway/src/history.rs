@@ -1,5 +1,6 @@
 //! Restores the gateway's chain from its log, or from the validators' checkpoint if that log is empty or too old.
 
+use std::net::TcpListener;
 use std::sync::Arc;
 
 use tokio::sync::watch;
@@ -8,6 +9,7 @@ use wildgate_checkpoint::{
 };
 use wildgate_directives::NodeFaults;
 use wildgate_node::NodeConfig;
+use wildgate_server::refuse_requests_during;
 use wildgate_storage::LogReader;
 use wildgate_transport::{Transport, TransportEvent};
 use wildgate_types::{Committee, Message, Retention};
@@ -18,13 +20,15 @@ pub(crate) async fn restore_log(
     config: &NodeConfig,
     committee: &Arc<Committee>,
     retention: Retention,
+    listener: &TcpListener,
 ) -> anyhow::Result<(LocalLog, RestoredChain)> {
     let open_log = || LocalLog::open(&config.data_dir, committee, config.is_launch_complete);
     let (mut log, mut chain) = open_log()?;
     if !config.is_first_start
         && let Some(reader) =
             log.get_reader().filter(|reader| measure_extent(reader, retention).needs_checkpoint())
-        && let Some(state) = join_network(config, committee, &reader, retention).await?
+        && let join = join_network(config, committee, &reader, retention)
+        && let Some(state) = refuse_requests_during(join, listener, &config.http_access).await??
     {
         state.install_in(
             log.into_writer().expect("a log that has a reader has had no failed write"),
@@ -33,7 +37,7 @@ pub(crate) async fn restore_log(
         (log, chain) = open_log()?;
     }
     if let Some(reader) = log.get_reader() {
-        reader.apply_floors(compute_floors(config.identity, retention))?;
+        reader.apply_floors(compute_floors(retention))?;
     }
     Ok((log, chain))
 }

@@ -4,16 +4,18 @@
 //! disk, and reads stay current while the disk is full. Whatever a crash loses is fetched again.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::fs::File;
 use std::io::ErrorKind;
+use std::os::fd::AsRawFd as _;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::Context as _;
 use parking_lot::{Mutex, RwLock};
 use wildgate_checkpoint::{MaintainedLog, RestoredChain, open_log};
 use wildgate_client::Commit;
 use wildgate_node::node_process::StorageDamage;
-use wildgate_storage::{LOG_FILE_NAME, Log, LogReader, SharedLog, StorageError};
+use wildgate_storage::{Archive, LOG_FILE_NAME, Log, LogReader, SharedLog, StorageError};
 use wildgate_types::{
     Blob, Block, BlockData, CommitProof, Committee, Digest, Height, History, LogRecord, StoredPayload,
 };
@@ -37,6 +39,8 @@ pub(crate) struct LocalLog {
     /// The heights with a batch that this process has found undecodable. Any other stored placeholder is fetched
     /// again, because release 0.3.0 also stored them for valid batches.
     placeholder_heights: Mutex<BTreeSet<Height>>,
+    /// With the handles that keep its paths valid if the data directory is renamed.
+    archive: OnceLock<(Archive, Vec<File>)>,
 }
 
 fn has_placeholder(payloads: &[StoredPayload]) -> bool {
@@ -70,8 +74,24 @@ impl LocalLog {
             writer: Mutex::new(log),
             unwritten: Mutex::default(),
             placeholder_heights: Mutex::default(),
+            archive: OnceLock::new(),
         };
         Ok((log, chain))
+    }
+
+    /// Makes the records without shards readable.
+    pub fn open_archive(&self, directories: &[PathBuf]) -> anyhow::Result<()> {
+        let open_directory = |path| File::open(path).with_context(|| format!("cannot open {path:?}"));
+        let handles = directories.iter().map(open_directory).collect::<anyhow::Result<Vec<_>>>()?;
+        let paths = Vec::from_iter(
+            handles.iter().map(|handle| format!("/proc/self/fd/{}", handle.as_raw_fd()).into()),
+        );
+        _ = self.archive.set((Archive::open(&paths, self.network_id)?, handles));
+        Ok(())
+    }
+
+    fn find_archive(&self, height: Height) -> Option<&Archive> {
+        Some(&self.archive.get()?.0).filter(|archive| archive.count_copies(height) > 0)
     }
 
     pub fn into_writer(self) -> Option<Log> {
@@ -187,6 +207,7 @@ impl LocalLog {
             commit.payloads[index].get(batch_index).is_some_and(Option::is_some)
         };
         self.find_unwritten(height, has_payload) == Some(true)
+            || self.find_archive(height).is_some()
             || self.get_reader().is_some_and(|reader| reader.has_data(height))
     }
 
@@ -198,6 +219,9 @@ impl LocalLog {
     }
 
     pub fn read_written_payloads(&self, height: Height) -> Option<Vec<StoredPayload>> {
+        if let Some(archive) = self.find_archive(height) {
+            return archive.read_payloads(height).inspect_err(|error| tracing::warn!("{error}")).ok()?;
+        }
         self.get_reader()?.read_valid_data(height, |data| match data {
             BlockData::Payloads(payloads) => (!has_placeholder(&payloads)
                 || self.placeholder_heights.lock().contains(&height))

@@ -1,11 +1,12 @@
 //! Gives the client the rounds of all producers' stored draws, which it keeps only in memory, and only up to a limit.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use wildgate_beacon::BatchRounds;
-use wildgate_payload::DecodedBatch;
-use wildgate_types::{Height, History, Round};
+use wildgate_payload::{DecodedBatch, read_draw};
+use wildgate_types::{Height, History, KeptDraw, Round};
 
 use crate::identity::list_draw_rounds;
 use crate::local_log::LocalLog;
@@ -27,6 +28,7 @@ pub(crate) async fn request_stored_rounds(gateway: Arc<Gateway>) {
     loop {
         let rescan_count = gateway.client.get_status().round_rescan_count;
         let first_height = gateway.chain_index.read_retained().retention.first_height.0.max(1);
+        request_kept_rounds(&gateway).await;
         for height in (first_height..=gateway.chain_index.get_committed_height().0).rev().map(Height) {
             let mut rounds = list_stored_rounds(&gateway.log, height).unwrap_or_default();
             rounds.dedup();
@@ -40,6 +42,20 @@ pub(crate) async fn request_stored_rounds(gateway: Arc<Gateway>) {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
+}
+
+/// Those of the draws that `retain` has removed while they were pending.
+async fn request_kept_rounds(gateway: &Gateway) {
+    let kept_draws = gateway.chain_index.read_retained().kept_draws.clone();
+    for round in BTreeSet::from_iter(kept_draws.iter().filter_map(parse_round)) {
+        if !gateway.chain_index.read_ledger(|ledger| ledger.contains_round(round)) {
+            gateway.client.request_round(round).await;
+        }
+    }
+}
+
+fn parse_round(draw: &KeptDraw) -> Option<Round> {
+    Some(read_draw(draw.record.as_bytes())?.round)
 }
 
 /// A gateway without a full copy fetches the latest blocks with draws, which requests their rounds. Those draws then
@@ -92,6 +108,17 @@ async fn load_batch_rounds(
     height: Height,
     rounds: &mut BatchRounds,
 ) -> anyhow::Result<()> {
+    let retained = gateway.chain_index.read_retained().clone();
+    if height < retained.retention.first_height {
+        // A draw without a cutoff is pending, and so it is kept.
+        let positions = gateway.chain_index.read_ledger(|ledger| ledger.list_uncovered_positions(height));
+        for draw in retained.kept_draws.iter().filter(|draw| draw.height == height) {
+            if let Some(&position) = positions.iter().filter(|&&position| position <= draw.position).max() {
+                rounds.entry(position).or_default().extend(parse_round(draw));
+            }
+        }
+        return Ok(());
+    }
     let block = gateway.log.read_committed_block(height)?;
     for (batch_index, (position, header)) in block.locate_headers().enumerate() {
         if header.draw_count > 0 {

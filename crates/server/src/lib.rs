@@ -5,6 +5,7 @@ mod batch_cache;
 mod descending_scan;
 mod drand;
 mod index;
+mod joining;
 mod key_order;
 mod label_table;
 mod loaded_batch;
@@ -30,6 +31,7 @@ mod view_history;
 
 pub use drand::{RoundSource, build_drand_router};
 pub use index::ChainIndex;
+pub use joining::refuse_requests_during;
 pub use openapi::build_openapi_document;
 pub use query::{DEFAULT_PAGE_LIMIT, QueryParameters};
 pub use read_trace::{ReadCursor, trace_app_reads};

@@ -2,13 +2,13 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use wildgate_control::history::MachineHistory;
-use wildgate_control::retention::RetentionIndex;
 use wildgate_control::{ConfirmedBlock, NetworkDescriptor};
 use wildgate_directory::data_dir::DataDir;
 use wildgate_payload::restore_payload;
 use wildgate_types::counts::{format_count, select_form};
 use wildgate_types::{Blob, Block, BlockData, CommitProof, Height, History, Peer, QuorumCertificate};
 
+use crate::archived_records::ArchivedRecords;
 use crate::chain::{Chain, FullBlock};
 use crate::node_log::NodeLog;
 use crate::stored_logs::{StoredLogs, UNCLEAN_COPY_CAUSE, list_confirmed_blocks};
@@ -98,15 +98,9 @@ impl StoredLogs {
         batches.map(|(header, shards)| Ok(restore_payload(&self.committee, header, &shards)?)).collect()
     }
 
-    /// The end of the shortest prefix after which the gateways' copies have the records whose shards are removed.
-    pub fn find_start_height(&self, index: &RetentionIndex) -> Height {
-        let has_copy = |height| {
-            let block = self.logs.iter().find_map(|log| log.reader.read_block(Height(height)));
-            block.is_some_and(|block| self.has_records(&block))
-        };
-        let ranges = index.prefix_heights.windows(2).rev();
-        let copied_ranges = ranges.take_while(|range| (range[0].0 + 1..=range[1].0).all(has_copy));
-        copied_ranges.last().map_or(index.get_audited_height(), |range| range[0])
+    pub fn read_committed_block(&self, height: Height) -> Result<Block> {
+        let block = self.logs.iter().find_map(|log| log.reader.read_block(height));
+        block.with_context(|| format!("no log has an intact block at height {height}"))
     }
 
     /// Returns the chain above `start_height`, and why it may lack confirmed records. Fails if it is known to lack some.
@@ -114,6 +108,7 @@ impl StoredLogs {
         &self,
         data_dir: &DataDir,
         start_height: Height,
+        archived: ArchivedRecords,
     ) -> Result<(Chain<'_>, Option<String>)> {
         let committee = &self.committee;
         let longest = self.find_longest().or(self.logs.first());
@@ -122,8 +117,11 @@ impl StoredLogs {
             &self.logs,
         );
         let certified_height = blocks.log.get_certified_height();
-        let is_restorable =
-            |height: &Height| blocks.read_block(*height).is_some_and(|block| self.has_records(&block));
+        let is_restorable = |height: &Height| {
+            blocks
+                .read_block(*height)
+                .is_some_and(|block| archived.contains_height(*height) || self.has_records(&block))
+        };
         let max_height = (start_height.0 + 1..=certified_height.0)
             .map(Height)
             .take_while(is_restorable)
@@ -174,7 +172,13 @@ impl StoredLogs {
         };
         let read_block = Box::new(move |height| {
             let block = blocks.read_block(height).context("the block is damaged")?;
-            Ok(FullBlock { payloads: self.read_payloads(&block)?, block })
+            let payloads = if archived.contains_height(height) {
+                let payloads = archived.read_payloads(&block)?.context("its records are damaged")?;
+                payloads.into_iter().map(|payload| payload.bytes).collect()
+            } else {
+                self.read_payloads(&block)?
+            };
+            Ok(FullBlock { payloads, block })
         });
         Ok((Chain { highest_certificate, commit_certificate, read_block }, incompleteness_cause))
     }

@@ -4,6 +4,7 @@
 //! the logs that it finds (`stored_logs`). Every other start is a restore into a new directory, from a file
 //! (`file_chain`) or from another directory's logs (`directory_chain`), after which all validators have one state.
 
+mod archived_records;
 mod chain;
 mod directory_chain;
 mod file_chain;
@@ -13,6 +14,7 @@ mod restore;
 mod stored_floor;
 mod stored_logs;
 
+pub use archived_records::ArchivedRecords;
 pub use chain::FullBlock;
 pub use file_chain::write_snapshot;
 pub use restore::{init_from_snapshot, restore_machines, restore_network};

@@ -3,7 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use parking_lot::Mutex;
 use rayon::prelude::*;
+use wildgate_checkpoint::{SegmentLimits, seal_segments};
+use wildgate_control::DataDir;
+use wildgate_control::settings::Settings;
 use wildgate_control::snapshot::SnapshotManifest;
 use wildgate_payload::{encode_shards, verify_payload};
 use wildgate_storage::Log;
@@ -12,18 +16,19 @@ use wildgate_types::{
     VotingState,
 };
 
+use crate::archived_records::create_archive_writer;
 use crate::chain::{Chain, FullBlock};
 
 /// A window ends with the block that reaches either limit. They bound the memory of the restore and of each replay.
 const MAX_WINDOW_BLOCK_COUNT: usize = 128;
 const MAX_WINDOW_PAYLOAD_BYTES: usize = 8 << 20;
 
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum VotingStates {
-    Included,
+#[derive(Clone, Copy)]
+pub(crate) enum RestoreTarget<'a> {
+    Network(&'a DataDir, &'a Settings),
     /// A machine's directory also serves to replace that machine, whose validators must then know that they have lost
     /// votes. At a first start they derive the state from the log.
-    Omitted,
+    Machines,
 }
 
 struct EncodedBlock {
@@ -49,13 +54,12 @@ impl EncodedBlock {
         Ok(Self { hash: block.compute_hash(), block, shard_sets, payloads })
     }
 
-    /// `None` if the block has no batches. A gateway stores only committed payloads, and a validator no shards
+    /// `None` if the block has no batches. A gateway stores only committed payloads, and the archive has those
     /// up to `audited_height`.
     fn build_data(&self, owner: Peer, audited_height: Height, committed_height: Height) -> Option<LogRecord> {
         let height = self.block.get_height();
         let data = match owner {
-            _ if self.payloads.is_empty() => return None,
-            Peer::Validator(_) if height <= audited_height => return None,
+            _ if self.payloads.is_empty() || height <= audited_height => return None,
             Peer::Validator(index) => {
                 BlockData::Shards(self.shard_sets.iter().map(|set| set.build_shard(index)).collect())
             }
@@ -92,7 +96,7 @@ pub(crate) fn write_logs(
     manifest: &SnapshotManifest,
     mut chain: Chain,
     nodes: &[(Peer, PathBuf)],
-    voting_states: VotingStates,
+    target: RestoreTarget,
 ) -> Result<u64> {
     let (network_id, committed_height) = (committee.get_network_id(), chain.get_committed_height());
     let (prefix, audited_height) =
@@ -102,10 +106,32 @@ pub(crate) fn write_logs(
         if let Some(prefix) = prefix {
             Log::open(directory, network_id)?.replace_chain(*owner, parent, &prefix.checkpoint, &[])?;
         }
-        Ok((*owner, Log::open(directory, network_id)?))
+        Ok((*owner, Mutex::new(Log::open(directory, network_id)?)))
     };
-    let mut logs: Vec<_> = nodes.par_iter().map(create_log).collect::<Result<_>>()?;
+    let logs: Vec<_> = nodes.par_iter().map(create_log).collect::<Result<_>>()?;
     let (start_height, mut record_count) = (parent.0, 0);
+    let (mut archive, mut limits) = (None, None);
+    if let RestoreTarget::Network(data_dir, settings) = target {
+        if audited_height > start_height {
+            archive = Some(create_archive_writer(data_dir, &settings.scenario, network_id)?);
+        }
+        if settings.scenario.retain.is_some() {
+            let committee = Committee::new(manifest.genesis.clone())?.into();
+            limits =
+                Some(SegmentLimits { committee, segment_bytes: settings.compute_tuning().segment_bytes });
+        }
+    }
+    // Sealing one long file later would take a second copy of it, for which `retain` has no room.
+    let seal_log = |owner: Peer, log: &Mutex<Log>| {
+        let reader = log.lock().get_reader();
+        let is_full = |limits: &&SegmentLimits| {
+            limits.compute_fill(reader.get_sealed_height(), reader.measure_unsealed()) >= 1.0
+        };
+        limits
+            .as_ref()
+            .filter(is_full)
+            .map_or(Ok(()), |limits| seal_segments(log, owner, reader.get_directory(), limits))
+    };
     while let window = read_window(committee, &mut chain, parent)?
         && let Some(last) = window.last()
     {
@@ -116,12 +142,26 @@ pub(crate) fn write_logs(
                 height < committed_height && (prefix.is_none() || height > start_height)
             })
         });
-        logs.par_iter_mut().try_for_each(|(owner, log)| {
+        if let Some(archive) = &mut archive {
+            for EncodedBlock { block, payloads, .. } in
+                window.iter().filter(|encoded| encoded.block.get_height() <= audited_height)
+            {
+                if !payloads.is_empty() {
+                    archive.append_payloads(block.get_height(), payloads)?;
+                }
+                if manifest.list_prefix_heights().any(|height| height == block.get_height()) {
+                    archive.finish_file()?;
+                }
+            }
+        }
+        logs.par_iter().try_for_each(|(owner, log)| {
             let blocks = window.iter().map(|encoded| LogRecord::Block(encoded.block.clone()));
             let data = window
                 .iter()
                 .filter_map(|encoded| encoded.build_data(*owner, audited_height, committed_height));
-            log.append(&Vec::from_iter(blocks.chain(data).chain(commit.cloned().map(LogRecord::Commit))))
+            log.lock()
+                .append(&Vec::from_iter(blocks.chain(data).chain(commit.cloned().map(LogRecord::Commit))))?;
+            seal_log(*owner, log)
         })?;
     }
     let Chain { highest_certificate, commit_certificate, .. } = chain;
@@ -132,8 +172,9 @@ pub(crate) fn write_logs(
         timeout_certificate: None,
         recovery: Recovery::Intact,
     };
-    logs.par_iter_mut().try_for_each(|(owner, log)| {
-        let has_state = voting_states == VotingStates::Included && matches!(owner, Peer::Validator(_));
+    logs.par_iter().try_for_each(|(owner, log)| {
+        let mut log = log.lock();
+        let has_state = matches!(target, RestoreTarget::Network(..)) && matches!(owner, Peer::Validator(_));
         let commit = commit_certificate.clone().map(LogRecord::Commit);
         // A frame after an fsync lets a replay distinguish damage to the earlier ones from a torn write.
         log.fsync_file()?;

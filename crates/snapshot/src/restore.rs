@@ -10,11 +10,13 @@ use wildgate_control::snapshot::{
 };
 use wildgate_control::spread_network::SpreadNetwork;
 use wildgate_control::{DataDir, InitOptions, InitSummary, Role, init_restored_network};
+use wildgate_directory::data_dir::read_versioned_json;
 use wildgate_scenario::Scenario;
 use wildgate_types::{Committee, Height, Peer};
 
+use crate::archived_records::ArchivedRecords;
 use crate::file_chain::read_file_chain;
-use crate::log_writer::{VotingStates, write_logs};
+use crate::log_writer::{RestoreTarget, write_logs};
 use crate::run_in_thread_pool;
 use crate::stored_floor::check_floor;
 use crate::stored_logs::StoredLogs;
@@ -32,7 +34,7 @@ pub fn restore_network(source: &Path, target: &DataDir, scenario: &Scenario) -> 
     let RestoreSource { mut manifest, chain: location } = RestoreSource::open_source(source)?;
     let nodes = list_log_dirs(scenario, &|node| target.get_node_dir(node));
     let describe_failure = || format!("cannot restore {}", source.display());
-    let mut stored_logs = None;
+    let (mut stored_logs, mut archived, mut omission) = (None, None, None);
     if let ChainLocation::Directory { data_dir, .. } = &location {
         let open_logs = || StoredLogs::open_logs(data_dir, &manifest.scenario);
         let logs = stored_logs.insert(run_in_thread_pool(open_logs).with_context(describe_failure)?);
@@ -40,7 +42,11 @@ pub fn restore_network(source: &Path, target: &DataDir, scenario: &Scenario) -> 
         if manifest.scenario.retain.is_some() || index.get_audited_height() > Height(0) {
             check_floor(data_dir, &manifest.scenario, &index).with_context(describe_failure)?;
         }
-        manifest.read_prefixes(data_dir, logs.find_start_height(&index))?;
+        let archived = archived.insert(ArchivedRecords::open(data_dir, logs.committee.get_network_id())?);
+        let start_height;
+        (start_height, omission) =
+            archived.find_copy_start(|height| logs.read_committed_block(height).ok())?;
+        manifest.read_prefixes(data_dir, start_height)?;
     }
     let restore_logs = || {
         let committee = Committee::new(manifest.genesis.clone())?;
@@ -49,11 +55,17 @@ pub fn restore_network(source: &Path, target: &DataDir, scenario: &Scenario) -> 
             ChainLocation::Directory { data_dir, lock } => {
                 let stored_logs = stored_logs.as_ref().expect("the logs of a directory are open");
                 let start_height = manifest.list_prefix_heights().next().unwrap_or_default();
-                let (chain, cause) = stored_logs.select_chain(&data_dir, start_height)?;
-                (chain, cause, lock)
+                let (chain, cause) = stored_logs.select_chain(
+                    &data_dir,
+                    start_height,
+                    archived.expect("it is opened with the logs"),
+                )?;
+                (chain, cause.or(omission), lock)
             }
         };
-        let record_count = write_logs(&committee, &manifest, chain, &nodes, VotingStates::Included)?;
+        let settings: Settings = read_versioned_json(&target.get_pending_settings_path())?;
+        let record_count =
+            write_logs(&committee, &manifest, chain, &nodes, RestoreTarget::Network(target, &settings))?;
         Ok(RestoreSummary { source: source.to_owned(), record_count, incompleteness_cause })
     };
     create_restored_network(target, &manifest, scenario, || {
@@ -73,7 +85,7 @@ pub fn restore_machines(
     SpreadNetwork::restore_network(path, settings, &manifest, |get_node_dir| {
         let nodes = list_log_dirs(&manifest.scenario, get_node_dir);
         read_file_chain(&committee, chain)
-            .and_then(|chain| write_logs(&committee, &manifest, chain, &nodes, VotingStates::Omitted))
+            .and_then(|chain| write_logs(&committee, &manifest, chain, &nodes, RestoreTarget::Machines))
             .with_context(|| format!("cannot restore {}", source.display()))?;
         Ok(())
     })

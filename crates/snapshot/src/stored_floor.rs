@@ -1,12 +1,15 @@
 //! Compares the floor of `retain` with the logs, before a node removes anything on its word.
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use wildgate_control::retention::{AuditedPrefix, RetentionIndex};
 use wildgate_directory::data_dir::DataDir;
 use wildgate_directory::role::Role;
 use wildgate_scenario::Scenario;
 use wildgate_storage::LogReader;
 use wildgate_types::{Height, History};
+
+use crate::archived_records::move_to_archive;
+use crate::run_in_thread_pool;
 
 /// Fails unless the block after each prefix of `index` is in a validator's log.
 pub(crate) fn check_floor(data_dir: &DataDir, scenario: &Scenario, index: &RetentionIndex) -> Result<()> {
@@ -40,8 +43,12 @@ pub(crate) fn check_floor(data_dir: &DataDir, scenario: &Scenario, index: &Reten
     Ok(())
 }
 
-/// Returns the heights of the prefixes with which the network resumes.
+/// Checks the floor, and upgrades a directory of release 0.5.0. Returns the heights of the prefixes with which the network resumes.
 pub fn prepare_floor(data_dir: &DataDir, scenario: &Scenario, index: &RetentionIndex) -> Result<Vec<Height>> {
     check_floor(data_dir, scenario, index)?;
+    if index.needs_upgrade() && index.prefix_heights.len() > 1 {
+        return run_in_thread_pool(|| move_to_archive(data_dir, scenario))
+            .context("cannot move the records without shards to the archive");
+    }
     Ok(index.prefix_heights.clone())
 }

@@ -10,6 +10,7 @@ extern crate self as wildgate_storage;
 
 mod active_file;
 mod appender;
+mod archive;
 mod base;
 mod block_page;
 mod bulk_io;
@@ -39,6 +40,7 @@ mod tail;
 mod truncation;
 mod writer;
 
+pub use archive::{Archive, ArchiveWriter};
 pub use directory::LOG_FILE_NAME;
 pub use disk_usage::{LogUsage, measure_log_usage};
 pub use error::StorageError;

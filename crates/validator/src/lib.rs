@@ -41,7 +41,7 @@ use wildgate_node::{
     NodeConfig, NodeContext, ThreadPriority, lower_thread_priority, start_blocking_thread,
     wait_for_housekeeping,
 };
-use wildgate_server::ChainIndex;
+use wildgate_server::{ChainIndex, refuse_requests_during};
 use wildgate_shards::{CopyFetcher, LocalShards, OwnShardFetcher, ShardFetcher};
 use wildgate_storage::{Log, LogReader};
 use wildgate_transport::{AsyncPoller, Transport, TransportEvent};
@@ -138,8 +138,8 @@ async fn serve_as_validator(context: NodeContext) -> anyhow::Result<()> {
     if (!config.is_first_start || config.was_network_ready)
         && measure_extent(&restored.log, retention).needs_checkpoint()
         && let fetch_state = fetch_checkpoint(&history_fetcher, &restored.log, retention)
-        && let Some(state) =
-            join_network(fetch_state, &history_fetcher, &transport, &mut poller, &mut early_events).await?
+        && let join = join_network(fetch_state, &history_fetcher, &transport, &mut poller, &mut early_events)
+        && let Some(state) = refuse_requests_during(join, &http_listener, &config.http_access).await??
     {
         state.install_in(restored.log, config.identity);
         restored = restore_log(&config.data_dir, &committee, index, retention)?;

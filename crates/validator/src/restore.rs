@@ -41,7 +41,7 @@ fn replay_log(
 ) -> anyhow::Result<RestoredLog> {
     let (mut restored, mut owner_check) = (RestoredChain::new(directory, committee), OwnerCheck::default());
     let log = open_log(directory, &mut restored, |block| owner_check.visit_block(block))?;
-    log.apply_floors(compute_floors(owner.into(), retention))?;
+    log.apply_floors(compute_floors(retention))?;
     let Checkpoint { chain, totals } = restored.state;
     let chain_index =
         ChainIndex::from_state(committee.clone(), totals, chain.get_ledger().clone(), Some(restored.store));

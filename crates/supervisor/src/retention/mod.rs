@@ -7,6 +7,7 @@ mod plan;
 mod usage;
 
 use std::os::unix::process::CommandExt as _;
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
@@ -17,12 +18,13 @@ use wildgate_control::retention::{
     AUDIT_PREFIX_COMMAND, AuditedPrefix, HeightAges, PrefixRequest, RetentionIndex, RetentionState,
 };
 use wildgate_control::settings::Settings;
-use wildgate_directory::data_dir::DataDir;
+use wildgate_directory::data_dir::{DataDir, remove_directory};
 use wildgate_directory::disk_space::measure_data_dir;
 use wildgate_directory::ownership::execute_as_root;
 use wildgate_node::run_at_low_priority;
 use wildgate_scenario::Scenario;
 use wildgate_snapshot::prepare_floor;
+use wildgate_storage::Archive;
 use wildgate_types::{Height, KeptDraw, Peer, Position, Retention};
 
 use self::plan::{NetworkFiles, advance_ages, find_aged_height};
@@ -49,6 +51,7 @@ const KEY_FILE_DIVISOR: u64 = 16;
 pub(crate) struct RetentionFloors {
     pub retention: Retention,
     pub kept_draws: Vec<KeptDraw>,
+    pub archive_dirs: Vec<PathBuf>,
     first_shard_position: Position,
     excess_cause: Option<String>,
 }
@@ -73,6 +76,12 @@ impl RetentionFloors {
         };
         Ok(Self {
             retention,
+            // The supervisor's path of its directory is valid only in its own process.
+            archive_dirs: data_dir
+                .get_archive_dirs()
+                .iter()
+                .filter_map(|path| path.canonicalize().ok())
+                .collect(),
             first_shard_position: get_end(&prefix),
             kept_draws: prefix.map(|prefix| prefix.kept_draws).unwrap_or_default(),
             excess_cause: None,
@@ -161,7 +170,16 @@ pub(crate) fn create_index(data_dir: &DataDir, settings: &Settings) -> Result<()
         return Ok(());
     }
     index.write_to(data_dir)?;
-    index.remove_unlisted_files(data_dir)
+    remove_unlisted_files(data_dir, &index)
+}
+
+fn remove_unlisted_files(data_dir: &DataDir, index: &RetentionIndex) -> Result<()> {
+    index.remove_unlisted_files(data_dir)?;
+    if index.prefix_heights.len() == 1 {
+        return remove_directory(&data_dir.get_archive_dir());
+    }
+    let archive = Archive::open(&data_dir.get_archive_dirs(), data_dir.read_genesis()?.compute_network_id())?;
+    Ok(archive.remove_files(index.get_removed_height())?)
 }
 
 impl Drop for Remover<'_> {
@@ -322,7 +340,7 @@ impl Remover<'_> {
         let write_index = move || {
             index.write_to(&data_dir)?;
             let floors = RetentionFloors::read_from(&data_dir, &scenario)?;
-            if let Err(error) = index.remove_unlisted_files(&data_dir) {
+            if let Err(error) = remove_unlisted_files(&data_dir, &index) {
                 tracing::warn!("{error:#}");
             }
             anyhow::Ok((index, floors))
