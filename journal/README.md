@@ -70,6 +70,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 ## Storage and recovery
 
 - [snapshots](snapshots.md): Why a launch no longer repairs copies, and how a directory is told from its copy
+- [launch-evidence](launch-evidence.md): How a launch learns the last confirmed block from evidence that a copy cannot roll back
 - [lock-domains](lock-domains.md): When a free lock proves nothing
 - [erasure-or-replication](erasure-or-replication.md): Erasure coding against full replication, and the number of data shards
 - [erasure-engine](erasure-engine.md): The erasure coder's memory and speed

@@ -22,12 +22,22 @@ pub struct DirectoryMarker {
     change_time: (i64, i64),
     /// FUSE and NFS may report none.
     creation_time: Option<SystemTime>,
+    /// A hard link of the marker is the same file in another directory. Release 0.5.0 stored none.
+    #[serde(default)]
+    directory_inode: Option<u64>,
 }
 
 impl DirectoryMarker {
-    fn new(id: u32, metadata: &Metadata) -> Self {
-        let change_time = (metadata.ctime(), metadata.ctime_nsec());
-        Self { id, inode: metadata.ino(), change_time, creation_time: metadata.created().ok() }
+    fn new(id: u32, metadata: &Metadata, data_dir: &DataDir) -> Result<Self> {
+        let (change_time, directory_inode) =
+            ((metadata.ctime(), metadata.ctime_nsec()), Some(data_dir.read_inode()?));
+        Ok(Self {
+            id,
+            inode: metadata.ino(),
+            change_time,
+            creation_time: metadata.created().ok(),
+            directory_inode,
+        })
     }
 
     /// The previous marker stays until `remove_other_markers`, so that `history.json` names an existing one after any crash.
@@ -39,7 +49,7 @@ impl DirectoryMarker {
             File::open(data_dir.get_path())?.sync_all()?;
             fs::metadata(&path)
         };
-        Ok(Self::new(id, &create_file().with_context(|| format!("cannot create {}", path.display()))?))
+        Self::new(id, &create_file().with_context(|| format!("cannot create {}", path.display()))?, data_dir)
     }
 
     /// Call it once `history.json` has this marker.
@@ -54,14 +64,17 @@ impl DirectoryMarker {
         let path = data_dir.get_marker_path(self.id);
         let metadata = ignore_not_found(fs::metadata(&path))
             .with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(metadata.is_some_and(|metadata| self.is_same_file(&Self::new(self.id, &metadata))))
+        metadata
+            .map_or(Ok(false), |metadata| Ok(self.is_same_file(&Self::new(self.id, &metadata, data_dir)?)))
     }
 
-    /// A remount can change the inode number, and `chown` the change time. A new file can get a removed one's inode number.
+    /// A remount can change the inode numbers, and `chown` or a link the change time. A new file can get a removed one's inode number.
     fn is_same_file(&self, other: &Self) -> bool {
         let creation_times = self.creation_time.zip(other.creation_time);
         self.change_time == other.change_time
-            || (self.inode == other.inode && creation_times.is_none_or(|(own, other)| own == other))
+            || (self.inode == other.inode
+                && creation_times.is_none_or(|(own, other)| own == other)
+                && self.directory_inode.is_none_or(|inode| Some(inode) == other.directory_inode))
     }
 }
 
@@ -79,11 +92,17 @@ mod tests {
             change_time: (change_time_s, 0),
             creation_time: creation_time_s
                 .map(|seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)),
+            directory_inode: Some(1),
         };
         for (case, other, expected) in [
             ("remount", create_marker(8, 100, None), true),
             ("chown", create_marker(7, 200, Some(100)), true),
             ("chown on FUSE", create_marker(7, 200, None), true),
+            (
+                "hard link",
+                DirectoryMarker { directory_inode: Some(2), ..create_marker(7, 200, Some(100)) },
+                false,
+            ),
             ("copy", create_marker(8, 200, None), false),
             ("copy with a reused inode number", create_marker(7, 200, Some(200)), false),
         ] {

@@ -10,6 +10,7 @@ use wildgate_directory::data_dir::{
 };
 use wildgate_directory::receipt_file::RECEIPT_FILE_NAME;
 use wildgate_plan::PersistentFaultState;
+use wildgate_scenario::fault::Disk;
 use wildgate_types::Peer;
 
 use crate::directory_marker::DirectoryMarker;
@@ -59,9 +60,12 @@ pub struct MachineHistory {
     /// That of the last launch or stop. Releases up to 0.4.0 stored none.
     #[serde(default)]
     pub marker: Option<DirectoryMarker>,
-    /// Whether this is a copy of a machine's directory whose logs have yet to be compared with the gateways' confirmations.
+    /// Whether this is a copy of a machine's directory whose logs have yet to be compared with those of the other machines.
     #[serde(default)]
     pub awaits_confirmations: bool,
+    /// The validators that count as wiped or rolled back until they have caught up and vote, as after a replacement of this machine.
+    #[serde(default)]
+    pub unproven_validators: BTreeMap<u16, Disk>,
 }
 
 impl MachineHistory {

@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use wildgate_directives::{APP_COUNTER_PREFIX, AddressBook, NodeFaults};
 use wildgate_directory::ConfirmedBlock;
-use wildgate_types::{Committee, Height, NodeKeys, Peer, Tuning, ValidatorIndex, View};
+use wildgate_types::{Committee, Height, NodeKeys, Peer, Rank, Tuning, ValidatorIndex, View};
 
 pub use housekeeping::{HOUSEKEEPING_INTERVAL, wait_for_housekeeping};
 pub use http_client::build_http_client;
@@ -73,6 +73,8 @@ pub struct NodeConfig {
     pub tuning: Tuning,
     /// This node has never run: it creates its initial state.
     pub is_first_start: bool,
+    /// A validator has voted at this rank or a later one, so a log without that vote is an older one.
+    pub min_vote: Rank,
     /// The network has been ready, so even a first start has confirmed records to catch up on.
     pub was_network_ready: bool,
     /// The network has been ready since its latest launch, so the app may have sent requests before this process started.
@@ -127,6 +129,9 @@ pub struct NodeReport {
     pub leader: Option<ValidatorIndex>,
     /// Totals since the process started, such as `timeout_certificates` or `behavior.censor`.
     pub counters: BTreeMap<String, u64>,
+    /// A validator's last fsynced vote, unless it has lost its voting state. The supervisor passes it on to nobody.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_vote: Option<Rank>,
 }
 
 /// Counts the times that a validator has found its voting state missing or old.

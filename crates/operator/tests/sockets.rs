@@ -53,6 +53,7 @@ impl Operators {
                 addresses: addresses.clone(),
                 tuning: Tuning::new(VALIDATOR_COUNT.into(), 1),
                 is_first_start: true,
+                min_vote: Default::default(),
                 was_network_ready: false,
                 is_launch_complete: false,
                 http_access: HttpAccess::default(),

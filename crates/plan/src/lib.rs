@@ -197,7 +197,7 @@ impl FaultPlan {
             if is_resumed && plan.schedule[index].fault.destroys_validator_state() {
                 plan.schedule[index].postpone_until_ready();
             } else {
-                plan.fire_entry(scenario, index, None, Timestamp::default());
+                plan.fire_entry(scenario, index, None, &BTreeSet::new(), Timestamp::default());
             }
         }
         plan.start_write_triggers(scenario);
@@ -299,8 +299,9 @@ impl FaultPlan {
         Ok(fault_id)
     }
 
-    /// Starts the scheduled faults that are due. Repeats that were missed are skipped.
-    pub fn fire_due(&mut self, scenario: &Scenario, now: Timestamp) {
+    /// Starts the scheduled faults that are due. Repeats that were missed are skipped. The state of the `unavailable`
+    /// validators is unknown.
+    pub fn fire_due(&mut self, scenario: &Scenario, unavailable: &BTreeSet<u16>, now: Timestamp) {
         let Some(elapsed_ms) = self.ready_clock_ms.and_then(|ready_ms| now.clock_ms.checked_sub(ready_ms))
         else {
             return;
@@ -317,7 +318,7 @@ impl FaultPlan {
             // A postponed start at launch selects the targets that it would have had.
             let is_launch_start = entry.fault.starts_at_launch() && start_ms == 0;
             self.end_write_trigger(index);
-            self.fire_entry(scenario, index, (!is_launch_start).then_some(start_ms), now);
+            self.fire_entry(scenario, index, (!is_launch_start).then_some(start_ms), unavailable, now);
         }
     }
 
@@ -337,8 +338,13 @@ impl FaultPlan {
             check_field!(!is_set, field, "applies only in a scenario file; this fault would start at once");
         }
         fault.validate_for(scenario)?;
-        let targets =
-            self.select_targets(scenario, &fault, &format!("request {}", self.request_count), now)?;
+        let targets = self.select_targets(
+            scenario,
+            &fault,
+            &format!("request {}", self.request_count),
+            &BTreeSet::new(),
+            now,
+        )?;
         if let Err(Refusal::Final(error) | Refusal::Temporary(error)) =
             self.check_limits(scenario, &fault, &targets)
         {
@@ -391,16 +397,32 @@ impl FaultPlan {
         }
     }
 
-    fn fire_entry(&mut self, scenario: &Scenario, index: usize, scheduled_ms: Option<u64>, now: Timestamp) {
+    fn fire_entry(
+        &mut self,
+        scenario: &Scenario,
+        index: usize,
+        scheduled_ms: Option<u64>,
+        unavailable: &BTreeSet<u16>,
+        now: Timestamp,
+    ) {
         let fault = self.schedule[index].fault.clone();
         let targets = match self.lasting.hostile_targets.get(&index) {
             Some(targets) => Ok(targets.clone()),
-            None => self.select_targets(scenario, &fault, &format!("entry {index} {scheduled_ms:?}"), now),
+            None => self.select_targets(
+                scenario,
+                &fault,
+                &format!("entry {index} {scheduled_ms:?}"),
+                unavailable,
+                now,
+            ),
         };
         let checked_targets = self
             .check_suspension(index)
             .and(targets.map_err(Refusal::Final))
-            .and_then(|targets| self.check_limits(scenario, &fault, &targets).map(|()| targets));
+            .and_then(|targets| self.check_limits(scenario, &fault, &targets).map(|()| targets))
+            .and_then(|targets| {
+                self.check_availability(scenario, index, &targets, unavailable).map(|()| targets)
+            });
         let entry = &mut self.schedule[index];
         match checked_targets {
             Ok(targets) => {
@@ -446,6 +468,7 @@ impl FaultPlan {
         scenario: &Scenario,
         fault: &Fault,
         label: &str,
+        unavailable: &BTreeSet<u16>,
         now: Timestamp,
     ) -> Result<Vec<u16>, FieldError> {
         let role = fault.get_target_role();
@@ -474,9 +497,14 @@ impl FaultPlan {
                     "validators",
                     "has count {count}, but only {honest_count} validators have never been hostile"
                 );
-                // Overlapping faults add up: nodes that already have a fault are chosen last.
+                // Overlapping faults add up: nodes that already have a fault are chosen last. A loss would wait for an unavailable one.
                 candidates.sort_by_cached_key(|index| {
-                    (self.list_records().any(|record| record.has_target(role, *index)), !is_reused(*index))
+                    let is_blocked = fault.destroys_validator_state() && unavailable.contains(index);
+                    (
+                        is_blocked,
+                        self.list_records().any(|record| record.has_target(role, *index)),
+                        !is_reused(*index),
+                    )
                 });
                 candidates.into_iter().take((*count).into()).collect()
             }

@@ -122,6 +122,12 @@ impl PersistentFaultState {
         }
     }
 
+    /// As `set_state_lost`, for a validator that may vote again although it has lost votes.
+    pub fn record_rollback(&mut self, index: u16) {
+        self.set_state_lost(index, true);
+        self.state_losses.entry(index).and_modify(|losses| losses.rollback_number = losses.loss_count);
+    }
+
     /// Whether `fault` would raise the count of hostile or of lost validators.
     pub(crate) fn is_raised_by(&self, fault: &Fault, targets: &[u16]) -> bool {
         let has_new_target = targets.iter().any(|index| !self.past_behaviors.contains_key(index));

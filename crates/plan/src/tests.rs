@@ -26,7 +26,7 @@ fn create_ready_plan(scenario: &Scenario) -> FaultPlan {
 
 fn advance_clock(plan: &mut FaultPlan, scenario: &Scenario, clock_ms: u64) {
     plan.remove_expired(clock_ms);
-    plan.fire_due(scenario, Timestamp { clock_ms, ..Timestamp::default() });
+    plan.fire_due(scenario, &BTreeSet::new(), Timestamp { clock_ms, ..Timestamp::default() });
 }
 
 fn request_fault(plan: &mut FaultPlan, scenario: &Scenario, fault: Value) -> Result<FaultId, FieldError> {

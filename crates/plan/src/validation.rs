@@ -20,7 +20,9 @@ pub fn validate_scenario(scenario: &Scenario) -> Result<(), FieldError> {
 fn validate_rollbacks(scenario: &Scenario, plan: &FaultPlan) -> Result<(), FieldError> {
     for (index, fault) in scenario.faults.iter().enumerate().filter(|(_, fault)| fault.is_rollback()) {
         // This leaves out "leader", which may be a hostile validator.
-        if let Ok(targets) = plan.select_targets(scenario, fault, "", Timestamp::default()) {
+        if let Ok(targets) =
+            plan.select_targets(scenario, fault, "", &Default::default(), Timestamp::default())
+        {
             let result = plan.lasting.check_byzantine_limit(scenario, &targets, BTreeSet::new());
             result.map_err(|error| error.locate_in_faults(index))?;
         }

@@ -8,6 +8,7 @@ mod archived_records;
 mod chain;
 mod directory_chain;
 mod file_chain;
+mod log_summary;
 mod log_writer;
 mod node_log;
 mod restore;
@@ -17,9 +18,10 @@ mod stored_logs;
 pub use archived_records::ArchivedRecords;
 pub use chain::FullBlock;
 pub use file_chain::write_snapshot;
+pub use log_summary::{LogPosition, LogSummary, summarize_logs};
 pub use restore::{init_from_snapshot, restore_machines, restore_network};
 pub use stored_floor::prepare_floor;
-pub use stored_logs::{check_copy, check_resume, find_missing_confirmation};
+pub use stored_logs::{check_copy, check_resume};
 
 /// Runs `operation` on threads that end with it. Those of the global pool would stay in a supervisor.
 fn run_in_thread_pool<T: Send>(operation: impl FnOnce() -> anyhow::Result<T> + Send) -> anyhow::Result<T> {

@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use wildgate_directory::data_dir::DataDir;
 use wildgate_directory::role::Role;
 use wildgate_storage::{LogReader, StorageError};
-use wildgate_types::{Block, Committee, Digest, Height, History, Peer, QuorumCertificate};
+use wildgate_types::{Block, Committee, Digest, Height, History, Peer, QuorumCertificate, Recovery};
 
 pub(crate) struct NodeLog {
     pub owner: Peer,
@@ -41,6 +41,10 @@ impl NodeLog {
         let certificate =
             certificates.into_iter().rfind(|certificate| certificate.verify_quorum(committee).is_ok());
         Ok(Some(Self { owner, reader, certificate, uncommitted_blocks }))
+    }
+
+    pub fn has_voting_state(&self) -> bool {
+        self.reader.get_voting_state().is_some_and(|state| state.recovery != Recovery::Unbounded)
     }
 
     pub fn get_certified_height(&self) -> Height {

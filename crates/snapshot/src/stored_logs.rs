@@ -1,5 +1,7 @@
 //! Decides whether a directory can start as it is. Nothing here changes a file.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, bail, ensure};
 use rayon::prelude::*;
 use wildgate_control::ConfirmedBlock;
@@ -10,7 +12,7 @@ use wildgate_directory::receipt_file::read_receipt_blocks;
 use wildgate_scenario::Scenario;
 use wildgate_storage::{LOG_FILE_NAME, LogChain};
 use wildgate_types::counts::{format_count, select_form};
-use wildgate_types::{Committee, Height, History, Peer, Recovery};
+use wildgate_types::{Committee, Height, History, Peer, Rank};
 
 use crate::node_log::NodeLog;
 use crate::run_in_thread_pool;
@@ -72,7 +74,7 @@ impl StoredLogs {
         longest.filter(was_empty).map(|log| log.owner)
     }
 
-    fn find_missing_block(&self, blocks: impl Iterator<Item = ConfirmedBlock>) -> Option<ConfirmedBlock> {
+    pub fn find_missing_block(&self, blocks: impl Iterator<Item = ConfirmedBlock>) -> Option<ConfirmedBlock> {
         let is_stored = |block: &ConfirmedBlock| {
             self.list_validator_logs().any(|log| log.find_block(block.height, block.hash).is_some())
         };
@@ -80,33 +82,39 @@ impl StoredLogs {
         blocks.max().filter(|block| block.height > Height(0) && !is_stored(block))
     }
 
+    /// For each validator whose voting state lacks a vote that a stored certificate has, the rank of such a vote.
+    fn list_lost_votes(&self, history: &MachineHistory) -> BTreeMap<u16, Rank> {
+        let Some(longest) = self.find_longest() else { return BTreeMap::new() };
+        // A hostile validator also votes without storing the vote.
+        let (hostile, mut lost_votes) = (history.lasting.list_hostile(), BTreeMap::new());
+        let voting_logs = Vec::from_iter(self.logs.iter().filter_map(|log| match log.owner {
+            Peer::Validator(index) if log.has_voting_state() && !hostile.contains(&index.0) => {
+                Some((index, log))
+            }
+            _ => None,
+        }));
+        let max_height = longest.reader.get_committed_height();
+        let heights = voting_logs.iter().map(|(_, log)| log.reader.get_committed_height());
+        let blocks = (heights.fold(max_height, Height::min).0 + 1..=max_height.0)
+            .filter_map(|height| longest.reader.read_block(Height(height)))
+            .chain(longest.uncommitted_blocks.iter().cloned());
+        let certificates = blocks.map(|block| block.parent_certificate);
+        for certificate in certificates.chain(self.logs.iter().filter_map(|log| log.certificate.clone())) {
+            let lacking =
+                voting_logs.iter().filter(|(index, log)| log.reader.lacks_vote(*index, &certificate));
+            lost_votes.extend(lacking.map(|(index, _)| (index.0, certificate.vote.rank)));
+        }
+        lost_votes
+    }
+
     /// The validators that have run and have no voting state, or lack a vote which a stored certificate has.
     fn count_validators_without_votes(&self, history: &MachineHistory) -> usize {
-        let has_run =
-            |owner: &Peer| matches!(owner, Peer::Validator(_)) && history.started_nodes.contains(owner);
-        let has_state = |log: &&NodeLog| {
-            has_run(&log.owner)
-                && log.reader.get_voting_state().is_some_and(|state| state.recovery != Recovery::Unbounded)
+        let lost_votes = self.list_lost_votes(history);
+        let lacks_votes = |node: &&Peer| {
+            let has_state = || self.logs.iter().any(|log| log.owner == **node && log.has_voting_state());
+            matches!(node, Peer::Validator(index) if lost_votes.contains_key(&index.0) || !has_state())
         };
-        let mut current_logs: Vec<_> = self.logs.iter().filter(has_state).collect();
-        if let Some(longest) = self.find_longest() {
-            let max_height = longest.reader.get_committed_height();
-            let heights = current_logs.iter().map(|log| log.reader.get_committed_height());
-            let blocks = (heights.fold(max_height, Height::min).0 + 1..=max_height.0)
-                .filter_map(|height| longest.reader.read_block(Height(height)))
-                .chain(longest.uncommitted_blocks.iter().cloned());
-            let certificates = blocks.map(|block| block.parent_certificate);
-            // A hostile validator also votes without storing the vote.
-            let hostile = history.lasting.list_hostile();
-            for certificate in certificates.chain(self.logs.iter().filter_map(|log| log.certificate.clone()))
-            {
-                current_logs.retain(|log| {
-                    !matches!(log.owner, Peer::Validator(index)
-                        if !hostile.contains(&index.0) && log.reader.lacks_vote(index, &certificate))
-                });
-            }
-        }
-        history.started_nodes.iter().filter(|node| has_run(node)).count() - current_logs.len()
+        history.started_nodes.iter().filter(lacks_votes).count()
     }
 
     /// A timeout certificate proves that a quorum had the blocks before its epoch. All validators would wait for them.
@@ -183,7 +191,12 @@ pub fn check_copy(data_dir: &DataDir, history: &MachineHistory, is_whole_network
 }
 
 /// Fails unless the logs in `data_dir`, which has all nodes of its network, can continue with every confirmed block.
-pub fn check_resume(data_dir: &DataDir, scenario: &Scenario, history: &MachineHistory) -> Result<()> {
+/// Returns a lost vote of each validator whose log is an older one.
+pub fn check_resume(
+    data_dir: &DataDir,
+    scenario: &Scenario,
+    history: &MachineHistory,
+) -> Result<BTreeMap<u16, Rank>> {
     run_in_thread_pool(|| {
         let logs = StoredLogs::open_logs(data_dir, scenario)?;
         if let Some(owner) = logs.find_stale_log(history)
@@ -196,24 +209,12 @@ pub fn check_resume(data_dir: &DataDir, scenario: &Scenario, history: &MachineHi
             );
         }
         let Some(cause) = logs.find_loss(history, list_confirmed_blocks(data_dir, history)?) else {
-            return Ok(());
+            return Ok(logs.list_lost_votes(history));
         };
         bail!(
             "the network cannot recover: {cause}; `wildgate up --from {} --data-dir NEW_DIR` restores it if the remaining \
              logs have every confirmed record",
             data_dir.get_path().display()
         )
-    })
-}
-
-/// The last block among those that each gateway's machine has confirmed, if no validator in `data_dir` has it.
-pub fn find_missing_confirmation(
-    data_dir: &DataDir,
-    scenario: &Scenario,
-    blocks_by_machine: Vec<Vec<ConfirmedBlock>>,
-) -> Result<Option<ConfirmedBlock>> {
-    run_in_thread_pool(|| {
-        let logs = StoredLogs::open_logs(data_dir, scenario)?;
-        Ok(blocks_by_machine.into_iter().find_map(|blocks| logs.find_missing_block(blocks.into_iter())))
     })
 }

@@ -125,7 +125,7 @@ impl Supervisor {
             write_json_durably(&data_dir.get_key_path(identity), &key_file)?;
             // The gateway has run elsewhere, so this is not its first start.
             self.state.lock().history.started_nodes.insert(identity);
-            self.add_node(identity, key_file.keys, listeners);
+            self.add_node(identity, key_file.keys, listeners, Default::default());
         }
         let request = AdoptionRequest { gateway_index: index, machine: settings.machine };
         let body = serde_json::to_vec(&request)?.into();

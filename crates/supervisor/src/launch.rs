@@ -30,13 +30,16 @@ use wildgate_directory::ownership::switch_to_network_owner;
 use wildgate_directory::role::Role;
 use wildgate_node::process_limits::{check_descriptor_limit, pin_to_cores};
 use wildgate_plan::{FaultPlan, PersistentFaultState, READY_TIMEOUT};
+use wildgate_scenario::fault::Disk;
 use wildgate_snapshot::restore_network;
 use wildgate_types::Peer;
 use wildgate_types::counts::select_form;
 
 use crate::controller::{MachineLinks, Replica};
+use crate::limits::get_validator_index;
 use crate::node::NodeEnvironment;
 use crate::pair_keys::PairKeyIssuer;
+use crate::restored_machine::LogComparison;
 use crate::resume::{check_directory, record_launch, select_instance_id};
 use crate::sockets::{Listeners, bind_listeners, create_control_request, create_node_requests};
 use crate::trace::{MachineTrace, TraceCollector};
@@ -158,7 +161,8 @@ async fn prepare_supervisor(
         settings.count_required_descriptors(),
         settings.scenario.get_node_count(Role::Validator),
     )?;
-    check_directory(data_dir, &settings, &history)?;
+    let lost_votes = check_directory(data_dir, &settings, &history)?;
+    history.unproven_validators.extend(lost_votes.keys().map(|index| (*index, Disk::Rollback)));
     let plan = FaultPlan::create_empty(history.lasting.clone());
     let (network_id, tuning) = (data_dir.read_genesis()?.compute_network_id(), settings.compute_tuning());
     let mut addresses = NetworkAddresses {
@@ -189,6 +193,7 @@ async fn prepare_supervisor(
     let state = State {
         retention: retention::RetentionFloors::read_from(data_dir, &addresses.settings.scenario)?,
         replica: Replica::open_replica(data_dir, &addresses.settings, &history)?,
+        comparison: LogComparison::new(&addresses.settings, &history),
         plan,
         clock: NetworkClock::new(0),
         history,
@@ -225,7 +230,9 @@ async fn prepare_supervisor(
         phase: watch::Sender::new(LifecyclePhase::Launching),
     });
     for (identity, listeners) in identities.into_iter().zip(listeners) {
-        supervisor.add_node(identity, KeyFile::read_from(&data_dir.get_key_path(identity))?.keys, listeners);
+        let min_vote = get_validator_index(identity).and_then(|index| lost_votes.get(&index).copied());
+        let keys = KeyFile::read_from(&data_dir.get_key_path(identity))?.keys;
+        supervisor.add_node(identity, keys, listeners, min_vote.unwrap_or_default());
     }
     Ok((supervisor, control_listener, restore_summary))
 }
@@ -272,7 +279,7 @@ impl Supervisor {
             let initial_state = self.get_network_state();
             let launch_height = initial_state.committed_height;
             send_launch_result(Ok(LaunchResponse { descriptor, initial_state, restore_summary }));
-            self.wait_for_confirmations().await?;
+            self.wait_for_log_comparison().await?;
             self.enforce_retention(launch_height).await
         };
         tokio::select! {
@@ -298,7 +305,7 @@ impl Supervisor {
         }
         let fsync = tokio::task::spawn_blocking(move || check_and_fsync_files(&data_dir, is_generated));
         if is_spread {
-            self.compare_confirmations().await?;
+            self.compare_logs().await?;
         }
         self.join_network(election_delay).await?;
         if is_spread {

@@ -21,6 +21,7 @@ mod gateway_ownership;
 mod launch;
 mod launch_progress;
 mod limits;
+mod log_watch;
 mod metrics;
 mod modification_times;
 mod node;
@@ -91,6 +92,7 @@ struct State {
     history: MachineHistory,
     nodes: BTreeMap<Peer, LocalNode>,
     replica: Replica,
+    comparison: restored_machine::LogComparison,
     retention: retention::RetentionFloors,
     links: MachineLinks,
     /// The latest faults, with this machine's wall-clock times.

@@ -3,13 +3,15 @@
 //! The plan checks the limits against what it knows. This module supplies the state of the local validators, which
 //! each machine reports to the controller.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use wildgate_control::history::MachineHistory;
 use wildgate_control::settings::Settings;
 use wildgate_control::state::ProcessState;
 use wildgate_directory::data_dir::DataDir;
 use wildgate_directory::role::Role;
-use wildgate_plan::PersistentFaultState;
+use wildgate_scenario::fault::Disk;
 use wildgate_types::Peer;
 
 use crate::{State, Supervisor};
@@ -27,7 +29,7 @@ fn check_recoverable(settings: &Settings, lost_indexes: &[u16], cause: &str) -> 
     Ok(())
 }
 
-fn get_validator_index(identity: Peer) -> Option<u16> {
+pub(crate) fn get_validator_index(identity: Peer) -> Option<u16> {
     let (role, index) = Role::split_identity(identity);
     (role == Role::Validator).then_some(index)
 }
@@ -49,9 +51,10 @@ pub(crate) fn check_stored_validators(
 }
 
 impl State {
-    /// Copies losses and recoveries into `lasting`. The nodes' directives must follow from the present plan,
+    /// Copies losses and recoveries into `history`. The nodes' directives must follow from the present plan,
     /// or a validator that is about to be wiped would count as recovered.
-    pub(crate) fn update_state_losses(&self, data_dir: &DataDir, lasting: &mut PersistentFaultState) {
+    pub(crate) fn update_state_losses(&self, data_dir: &DataDir, history: &mut MachineHistory) {
+        let MachineHistory { lasting, unproven_validators, .. } = history;
         for (identity, node) in &self.nodes {
             let Some(index) = get_validator_index(*identity) else { continue };
             let (status, directive) = (node.handle.status.borrow(), node.handle.directive.borrow());
@@ -64,10 +67,35 @@ impl State {
                 || (!is_creating_log
                     && self.history.started_nodes.contains(identity)
                     && matches!(data_dir.has_node_data(*identity), Ok(false)));
-            if is_lost || (status.revision == directive.revision && status.report.is_settled()) {
-                lasting.set_state_lost(index, is_lost);
+            let is_proven = !is_lost && status.revision == directive.revision && status.report.is_settled();
+            if is_proven {
+                unproven_validators.remove(&index);
+            }
+            let unproven_disk = unproven_validators.get(&index).copied();
+            if is_lost || is_proven || unproven_disk.is_some() {
+                lasting.set_state_lost(index, !is_proven);
+            }
+            if unproven_disk == Some(Disk::Rollback)
+                || status.log_watch.has_change(&data_dir.get_node_dir(*identity))
+            {
+                lasting.record_rollback(index);
             }
         }
+    }
+
+    /// The validators that have not opened their logs since their machine has started, and do not count as lost anyway.
+    pub(crate) fn list_unchecked_validators(&self) -> BTreeSet<u16> {
+        let local = self.nodes.iter().filter(|(_, node)| node.handle.status.borrow().is_log_unchecked);
+        let unchecked = local.map(|(identity, _)| *identity).chain(self.links.list_unchecked_nodes());
+        &unchecked.filter_map(get_validator_index).collect() - &self.plan.lasting.list_lost()
+    }
+
+    /// The validators whose state is unknown, and may stay so for long.
+    pub(crate) fn list_unavailable_validators(&self, settings: &Settings) -> BTreeSet<u16> {
+        let machines = BTreeSet::from_iter(self.links.list_unreachable());
+        let validators = settings.scenario.list_identities(Role::Validator);
+        let unreachable = validators.filter(|node| machines.contains(&settings.placement.get_machine(*node)));
+        unreachable.filter_map(get_validator_index).chain(self.list_unchecked_validators()).collect()
     }
 }
 

@@ -29,9 +29,10 @@ use wildgate_node::heap::{TUNABLES_VARIABLE, build_heap_tunables};
 use wildgate_node::node_process::{Channel, NODE_COMMAND, NodeEvent, NodeLaunch, send_descriptors};
 use wildgate_node::{NodeConfig, NodeReport, STATE_LOSS_COUNTER, run_at_low_priority};
 use wildgate_scenario::fault::Disk;
-use wildgate_types::{Height, NodeKeys, Peer};
+use wildgate_types::{Height, NodeKeys, Peer, Rank};
 
 use crate::gateway_files::prepare_start;
+use crate::log_watch::LogWatch;
 use crate::pair_keys::PairKeyIssuer;
 use crate::sockets::{Listeners, close_connections};
 use crate::trace::{MachineTrace, ProcessTrace};
@@ -82,6 +83,10 @@ pub(crate) struct NodeStatus {
     pub report: NodeReport,
     /// From a loss of the node's stored state until the node is ready and has nothing pending.
     pub is_state_lost: bool,
+    /// Whether a validator has had no process that has opened its stored log, since this supervisor has started.
+    pub is_log_unchecked: bool,
+    #[serde(skip)]
+    pub log_watch: LogWatch,
     /// Whether the running process has been ready.
     pub was_ready: bool,
     /// The validator is pending below this height; see `NodeFaults::catch_up_height`.
@@ -163,9 +168,10 @@ pub(crate) fn spawn_node(
     environment: Arc<NodeEnvironment>,
     config: NodeConfig,
     listeners: Listeners,
+    is_log_unchecked: bool,
 ) -> NodeHandle {
     let (directive, directives) = watch::channel(Directive::default());
-    let (status_sender, status) = watch::channel(NodeStatus::default());
+    let (status_sender, status) = watch::channel(NodeStatus { is_log_unchecked, ..NodeStatus::default() });
     let task = NodeTask {
         environment,
         config,
@@ -250,7 +256,9 @@ impl NodeTask {
         {
             return Ok(());
         }
-        self.status.send_modify(|status| status.is_state_lost = true);
+        // The plan has counted this change, and a validator has to detect a rollback fault by itself.
+        self.config.min_vote = Rank::default();
+        self.status.send_modify(|status| (status.is_state_lost, status.log_watch) = (true, LogWatch::Idle));
         let lock = self.environment.lock;
         let change_disk = move || {
             lock.check_held()?;
@@ -379,7 +387,10 @@ impl NodeTask {
         lock.check_held()?;
         let has_data = data_dir.has_node_data(identity)?;
         let is_first_start = self.directive.is_first_start && !self.has_started;
-        self.status.send_modify(|status| status.is_state_lost |= !has_data && !is_first_start);
+        self.status.send_modify(|status| {
+            status.is_state_lost |= !has_data && !is_first_start;
+            status.log_watch.record_start(&self.config.data_dir);
+        });
         self.has_started = true;
         let result = self.create_directory();
         self.is_directory_missing = result.is_err();
@@ -458,6 +469,10 @@ impl NodeTask {
             (status.report.is_ready, status.was_ready, status.report.pending) = (false, false, None);
             status.past_confirmed = status.confirmed.take().or(status.past_confirmed);
             self.past_counters = status.report.counters.clone();
+            // A stop of the machine sets the modification times.
+            if matches!(self.config.identity, Peer::Validator(_)) && !self.directive.is_graceful_stop {
+                status.log_watch.record_exit(&self.config.data_dir);
+            }
         });
     }
 
@@ -478,6 +493,9 @@ impl NodeTask {
         for (name, count) in &self.past_counters {
             *report.counters.entry(name.clone()).or_default() += count;
         }
+        let last_vote = report.last_vote.take();
+        let lacks_voting_state = matches!(self.config.identity, Peer::Validator(_)) && last_vote.is_none();
+        self.config.min_vote = last_vote.unwrap_or_default();
         self.status.send_if_modified(|status| {
             let previous = std::mem::replace(&mut status.report, report);
             let report = &status.report;
@@ -485,8 +503,13 @@ impl NodeTask {
                 report.counters.get(STATE_LOSS_COUNTER) > previous.counters.get(STATE_LOSS_COUNTER);
             status.was_ready |= report.is_ready;
             let was_state_lost = status.is_state_lost;
-            status.is_state_lost = (was_state_lost || has_detected_loss) && !report.is_settled();
-            if previous.is_ready != status.report.is_ready
+            status.is_state_lost =
+                (was_state_lost || has_detected_loss || lacks_voting_state) && !report.is_settled();
+            if report.is_settled() {
+                status.log_watch = LogWatch::Idle;
+            }
+            if std::mem::take(&mut status.is_log_unchecked)
+                || previous.is_ready != status.report.is_ready
                 || previous.is_settled() != report.is_settled()
                 || was_state_lost != status.is_state_lost
                 || previous.list_app_counters().ne(status.report.list_app_counters())

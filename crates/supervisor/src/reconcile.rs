@@ -16,7 +16,7 @@ use wildgate_node::{NodeConfig, get_unix_time_ms};
 use wildgate_plan::effects::{NodeEffects, compute_effects};
 use wildgate_plan::{FaultPlan, Timestamp};
 use wildgate_scenario::fault::{Disk, FaultRecord};
-use wildgate_types::{Height, NodeKeys, Peer, ValidatorIndex};
+use wildgate_types::{Height, NodeKeys, Peer, Rank, ValidatorIndex};
 
 use crate::controller::compute_silence_timeout;
 use crate::gateway_ownership::GatewayOwnership;
@@ -136,7 +136,7 @@ impl State {
 }
 
 impl Supervisor {
-    pub(crate) fn add_node(&self, identity: Peer, keys: NodeKeys, listeners: Listeners) {
+    pub(crate) fn add_node(&self, identity: Peer, keys: NodeKeys, listeners: Listeners, min_vote: Rank) {
         let scenario = &self.get_settings().scenario;
         let is_last_gateway =
             identity == Role::Gateway.to_identity(scenario.get_node_count(Role::Gateway) - 1);
@@ -148,13 +148,18 @@ impl Supervisor {
             addresses: AddressBook::default(),
             tuning: self.tuning,
             is_first_start: false,
+            min_vote,
             was_network_ready: false,
             is_launch_complete: false,
             http_access: self.addresses.get_http_access(),
             gateway_count: scenario.get_node_count(Role::Gateway),
             trusted_validator: scenario.trusted_validator.filter(|_| is_last_gateway).map(ValidatorIndex),
         };
-        let handle = spawn_node(Arc::clone(&self.environment), config, listeners);
+        // A single machine has read its logs in `check_directory`.
+        let is_log_unchecked = matches!(identity, Peer::Validator(_))
+            && self.has_other_machines()
+            && self.state.lock().history.started_nodes.contains(&identity);
+        let handle = spawn_node(Arc::clone(&self.environment), config, listeners, is_log_unchecked);
         let is_movable = matches!(identity, Peer::Producer(_)) && self.has_other_machines();
         self.state.lock().nodes.insert(
             identity,
@@ -226,7 +231,8 @@ impl Supervisor {
             plan.apply_app_counters(&state.collect_app_counters(), now.clock_ms);
             if may_start_faults {
                 plan.ready_clock_ms.get_or_insert(now.clock_ms);
-                plan.fire_due(&self.get_settings().scenario, Timestamp { leader, ..now });
+                let unavailable = state.list_unavailable_validators(self.get_settings());
+                plan.fire_due(&self.get_settings().scenario, &unavailable, Timestamp { leader, ..now });
             }
             if state.can_change_plan() && state.is_changed_by(&plan) {
                 self.propose_plan(state, plan)?;
@@ -265,7 +271,7 @@ impl Supervisor {
             };
         let may_start = state.replica.has_plan()
             && state.history.is_replacement.is_some()
-            && !state.history.awaits_confirmations
+            && state.comparison.pending.is_none()
             && *self.phase.borrow() < LifecyclePhase::Stopping;
         let mut history = state.build_history(&state.plan);
         history.was_ready |= state.plan.ready_clock_ms.is_some();
@@ -346,7 +352,7 @@ impl Supervisor {
 
     fn store_statuses(&self, state: &mut State) -> Result<()> {
         let mut history = state.collect_history();
-        state.update_state_losses(&self.environment.data_dir, &mut history.lasting);
+        state.update_state_losses(&self.environment.data_dir, &mut history);
         self.store_history(state, history)?;
         state.plan.lasting.clone_from(&state.history.lasting);
         if *self.phase.borrow() != LifecyclePhase::Launching && !self.is_descriptor_current(state) {

@@ -1,5 +1,7 @@
 //! What a launch checks of the directory that it finds, and what a launch and a stop store for the next one.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use wildgate_control::NetworkDescriptor;
 use wildgate_control::addresses::derive_instance_id;
@@ -10,24 +12,25 @@ use wildgate_directory::data_dir::DataDir;
 use wildgate_directory::role::Role;
 use wildgate_snapshot::{check_copy, check_resume};
 use wildgate_storage::LOG_FILE_NAME;
-use wildgate_types::Peer;
+use wildgate_types::{Peer, Rank};
 
 use crate::limits::check_stored_validators;
 use crate::{State, Supervisor};
 
-/// Fails, and changes nothing, unless the directory can be resumed with every confirmed record.
+/// Fails, and changes nothing, unless the directory can be resumed with every confirmed record. Returns a lost vote of
+/// each validator whose log is known to be an older one.
 pub(crate) fn check_directory(
     data_dir: &DataDir,
     settings: &Settings,
     history: &MachineHistory,
-) -> Result<()> {
+) -> Result<BTreeMap<u16, Rank>> {
     if history.started_nodes.is_empty() {
-        return Ok(());
+        return Ok(BTreeMap::new());
     }
     let is_whole_network = settings.placement.hosts.len() == 1;
     check_copy(data_dir, history, is_whole_network)?;
     check_stored_validators(data_dir, settings, history)?;
-    if is_whole_network { check_resume(data_dir, &settings.scenario, history) } else { Ok(()) }
+    if is_whole_network { check_resume(data_dir, &settings.scenario, history) } else { Ok(BTreeMap::new()) }
 }
 
 /// The stored id, unless `data_dir` is a copy or a restored backup. `launch_dir` is the path that the user gave.
@@ -63,7 +66,8 @@ pub(crate) fn record_launch(
     let Settings { scenario, placement, machine, .. } = settings;
     let validator_count = placement.count_validators(*machine, scenario.get_node_count(Role::Validator));
     history.awaits_confirmations |= placement.hosts.len() > 1
-        && validator_count > scenario.get_fault_limit().into()
+        && validator_count > 0
+        && !history.started_nodes.is_empty()
         && history.is_copy(data_dir)?;
     let marker = DirectoryMarker::create_marker(data_dir)?;
     (history.marker, history.lacks_clean_stop) = (Some(marker.clone()), true);

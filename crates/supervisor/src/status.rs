@@ -60,7 +60,9 @@ impl Supervisor {
                 ..NodeStatus::default()
             };
         };
-        node.handle.status.borrow().clone()
+        let mut status = node.handle.status.borrow().clone();
+        status.report.pending = state.comparison.pending.clone().or(status.report.pending);
+        status
     }
 
     fn describe_node(&self, state: &State, faults: &[FaultRecord], identity: Peer) -> NodeState {

@@ -45,14 +45,16 @@ use wildgate_server::{ChainIndex, refuse_requests_during};
 use wildgate_shards::{CopyFetcher, LocalShards, OwnShardFetcher, ShardFetcher};
 use wildgate_storage::{Log, LogReader};
 use wildgate_transport::{AsyncPoller, Transport, TransportEvent};
-use wildgate_types::{CommitProof, Committee, History, LogRecord, Peer, ValidatorIndex, VotingState};
+use wildgate_types::{
+    CommitProof, Committee, History, LogRecord, Peer, Rank, Recovery, ValidatorIndex, VotingState,
+};
 
 use crate::counters::Counters;
 use crate::driver::Driver;
 use crate::history::{HistoryRequests, join_network, serve_history};
 use crate::misconduct::{MisconductStore, verify_misconduct};
 use crate::repair::RepairControl;
-use crate::report::{DriverStatus, ReportFlag, publish_reports};
+use crate::report::{DriverStatus, ReportFlag, publish_reports, read_last_vote};
 use crate::requests::{DriverRequest, PendingRequests};
 use crate::restore::{RestoredLog, restore_log};
 use crate::vote_delays::VoteDelays;
@@ -76,6 +78,8 @@ struct Validator {
     chain_verified: Notify,
     status: watch::Sender<Option<DriverStatus>>,
     report_flag: ReportFlag,
+    /// See `NodeReport::last_vote`.
+    durable_vote: Mutex<Option<Rank>>,
     misconduct: Mutex<MisconductStore>,
     vote_delays: Mutex<VoteDelays>,
     counters: Counters,
@@ -153,6 +157,7 @@ async fn serve_as_validator(context: NodeContext) -> anyhow::Result<()> {
     let validator = Arc::new(Validator {
         index,
         reader: log.get_reader(),
+        durable_vote: Mutex::new(read_last_vote(&log)),
         chain_index: Arc::new(chain_index),
         fetcher: ShardFetcher::new(
             committee.clone(),
@@ -271,7 +276,7 @@ async fn wait_for_connections(
 }
 
 /// Writes a voting state at the first start, so that its absence later proves a loss. After `init --from`, the log
-/// already has a chain, and the validator locks on its last certificate.
+/// already has a chain, and the validator locks on its last certificate. The state of an older log is marked as lost.
 fn write_initial_state(log: &mut Log, config: &mut NodeConfig, committee: &Committee) -> anyhow::Result<()> {
     config.is_first_start &= log.get_voting_state().is_none() && log.get_damage().corrupt_offset.is_none();
     if config.is_first_start {
@@ -281,6 +286,14 @@ fn write_initial_state(log: &mut Log, config: &mut NodeConfig, committee: &Commi
             config.is_first_start = false;
         }
         log.append(&[LogRecord::VotingState(state)])?;
+        log.fsync_file()?;
+    } else if let Some(state) = log.get_voting_state().filter(|state| state.last_voted < config.min_vote) {
+        tracing::warn!(
+            "the log ends with the vote {}, but this validator has voted at {}",
+            state.last_voted,
+            config.min_vote
+        );
+        log.append(&[LogRecord::VotingState(VotingState { recovery: Recovery::Unbounded, ..state })])?;
         log.fsync_file()?;
     }
     Ok(())

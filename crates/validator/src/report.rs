@@ -7,7 +7,8 @@ use tokio::sync::watch;
 use wildgate_consensus::{Phase, Replica};
 use wildgate_node::heap::suspend_trims;
 use wildgate_node::{NodeReport, wait_for_housekeeping};
-use wildgate_types::{ValidatorIndex, View};
+use wildgate_storage::LogReader;
+use wildgate_types::{Rank, Recovery, ValidatorIndex, View};
 
 use crate::Validator;
 
@@ -86,6 +87,12 @@ impl DriverStatus {
     }
 }
 
+/// For `Validator::durable_vote`. Call it only after an fsync: `reader` also shows records that an exit would lose.
+pub(crate) fn read_last_vote(reader: &LogReader) -> Option<Rank> {
+    let state = reader.get_voting_state().filter(|state| state.recovery != Recovery::Unbounded)?;
+    Some(state.last_voted)
+}
+
 fn build_report(validator: &Validator) -> Option<NodeReport> {
     // The driver changes its status first, so that is at least as new as the counters.
     let counters = validator.list_counters();
@@ -103,6 +110,7 @@ fn build_report(validator: &Validator) -> Option<NodeReport> {
         view: status.view,
         leader: Some(status.leader),
         counters,
+        last_vote: *validator.durable_vote.lock(),
     })
 }
 

@@ -68,3 +68,30 @@ fn wipe_of_a_missing_validator_stays_deferred_and_an_earlier_wipe_is_not_deferre
     plan.resolve_deferred_losses(&scenario, &missing, Timestamp::default());
     assert_eq!((plan.active.len(), plan.list_due_losses(1).count()), (1, 0));
 }
+
+proptest! {
+    #[test]
+    fn scheduled_wipes_keep_no_validator_down_for_an_unavailable_one(
+        seed in 0..1_000_u64,
+        unavailable in prop::collection::btree_set(0..31_u16, 1..12),
+        // The controller notices a lost machine only after a timeout.
+        detection_ms in 0..20_000_u64,
+    ) {
+        let wipe = json!({"type": "crash", "disk": "wipe", "validators": {"count": 3}, "every": "2s", "duration": "1s"});
+        let scenario = parse_scenario(json!({"validators": 31, "seed": seed, "faults": [wipe]}));
+        let mut plan = create_ready_plan(&scenario);
+        for clock_ms in (0..40_000).step_by(500) {
+            let known = if clock_ms >= detection_ms { unavailable.clone() } else { BTreeSet::new() };
+            plan.remove_expired(clock_ms);
+            plan.postpone_blocked_losses(&scenario, || known.clone());
+            recover_validators(&mut plan);
+            let previous = plan.clone();
+            plan.fire_due(&scenario, &known, Timestamp { clock_ms, ..Timestamp::default() });
+            plan.defer_new_losses(&previous, &scenario, &unavailable);
+            let deferred_count = plan.list_records().filter(|record| record.is_disk_change_deferred).count();
+            prop_assert!(deferred_count <= usize::from(known.is_empty()), "{deferred_count} at {clock_ms} ms");
+        }
+        let has_late_start = plan.schedule[0].next_start_ms >= Some(40_000);
+        prop_assert_eq!(has_late_start, unavailable.len() + 3 <= 10);
+    }
+}

@@ -1,5 +1,6 @@
 //! How the controller commits a change of the plan, and waits until the machines have applied it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -7,6 +8,7 @@ use axum::http::StatusCode;
 use tokio::time::Instant;
 use wildgate_api::Problem;
 use wildgate_control::ProcessState;
+use wildgate_control::settings::Settings;
 use wildgate_node::get_unix_time_ms;
 use wildgate_plan::{FaultPlan, Timestamp};
 
@@ -50,6 +52,11 @@ impl State {
             && self.links.campaign.as_ref().is_some_and(|campaign| campaign.proposer.can_propose())
     }
 
+    /// The validators that may have lost their state before `time` without this machine's knowledge.
+    fn list_missing_validators(&self, settings: &Settings, time: Instant) -> BTreeSet<u16> {
+        &self.links.list_missing_validators(settings, time) | &self.list_unchecked_validators()
+    }
+
     fn get_committed_version(&self) -> Version {
         self.links
             .campaign
@@ -79,10 +86,11 @@ impl Supervisor {
         if let Some(campaign) = &state.links.campaign {
             plan.lasting.merge_facts(&campaign.reported_state);
         }
-        let missing = state.links.list_missing_validators(settings, state.links.deferral_time);
+        let missing = state.list_missing_validators(settings, state.links.deferral_time);
         if plan.can_resolve_deferred_losses(&settings.scenario, &missing) {
             plan.resolve_deferred_losses(&settings.scenario, &missing, now);
         }
+        plan.postpone_blocked_losses(&settings.scenario, || state.list_unavailable_validators(settings));
         if plan.is_recovery_blocked(&settings.scenario, now.clock_ms) {
             plan.suspend_launch_faults();
         }
@@ -92,7 +100,7 @@ impl Supervisor {
     /// Requires `can_change_plan`. After an error, nothing has changed.
     pub(crate) fn propose_plan(&self, state: &mut State, mut plan: FaultPlan) -> Result<Version> {
         let (settings, start_time) = (self.get_settings(), Instant::now());
-        let missing = state.links.list_missing_validators(settings, start_time);
+        let missing = state.list_missing_validators(settings, start_time);
         if plan.defer_new_losses(&state.plan, &settings.scenario, &missing) {
             state.links.deferral_time = start_time;
         }

@@ -82,7 +82,8 @@ impl NodeStatus {
 
     /// Whether a change from `previous` may make a duty of the controller due. Heights change all the time.
     fn has_event_since(&self, previous: &Self) -> bool {
-        (self.process, self.report.is_ready) != (previous.process, previous.report.is_ready)
+        (self.process, self.report.is_ready, self.is_log_unchecked)
+            != (previous.process, previous.report.is_ready, previous.is_log_unchecked)
             || self.report.list_app_counters().ne(previous.report.list_app_counters())
     }
 }
@@ -174,6 +175,11 @@ impl MachineLinks {
             remote.is_some_and(|remote| !(remote.is_reachable && remote.witness_time >= Some(time)))
         };
         (0..scenario.get_node_count(Role::Validator)).filter(is_missing).collect()
+    }
+
+    pub fn list_unchecked_nodes(&self) -> impl Iterator<Item = Peer> {
+        let statuses = self.remotes.values().flat_map(|remote| &remote.statuses);
+        statuses.filter(|(_, status)| status.is_log_unchecked).map(|(node, _)| *node)
     }
 
     pub fn list_remote_statuses(&self) -> impl Iterator<Item = &NodeStatus> {

@@ -40,7 +40,7 @@ const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 const CONDITION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-fn compute_heartbeat_interval(settings: &Settings) -> Duration {
+pub(crate) fn compute_heartbeat_interval(settings: &Settings) -> Duration {
     let machine_count = settings.placement.hosts.len() as u32;
     MIN_HEARTBEAT_INTERVAL.max(Duration::from_secs(1) * machine_count / MAX_HEARTBEATS_PER_SECOND)
 }

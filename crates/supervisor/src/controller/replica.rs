@@ -11,12 +11,14 @@ use wildgate_control::history::MachineHistory;
 use wildgate_control::settings::Settings;
 use wildgate_directory::data_dir::DataDir;
 use wildgate_plan::{FaultPlan, PersistentFaultState};
+use wildgate_scenario::fault::Disk;
 use wildgate_types::Peer;
 
 use super::messages::{ExchangeRequest, ExchangeResponse, Progress, Vote};
 use super::replica_file::ReplicaFile;
 use super::{compute_heartbeat_interval, compute_silence_timeout};
 use crate::control::SupervisorExtractor;
+use crate::limits::get_validator_index;
 use crate::node::NodeStatus;
 use crate::replication::{Acceptor, Proposal, Request, Response, Version};
 use crate::{NetworkClock, State, Supervisor};
@@ -182,6 +184,10 @@ impl Supervisor {
             tracing::info!(generation = voter.generation, "the other machines have admitted this one");
             (state.history.is_replacement, state.is_history_stored) =
                 (Some(voter.generation > Some(0) || state.history.has_predecessor), false);
+            if state.history.is_replacement == Some(true) {
+                let validators = state.nodes.keys().copied().filter_map(get_validator_index);
+                state.history.unproven_validators.extend(validators.map(|index| (index, Disk::Wipe)));
+            }
         }
         if version > std::mem::replace(&mut state.replica.installed_version, version) {
             state.is_history_stored &= std::mem::take(&mut state.history.first_incarnations).is_empty();

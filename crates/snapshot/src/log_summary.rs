@@ -1,0 +1,81 @@
+//! How far the logs of one machine reach, for the comparison with the other machines.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use wildgate_control::ConfirmedBlock;
+use wildgate_directory::data_dir::DataDir;
+use wildgate_scenario::Scenario;
+use wildgate_types::{Height, History, Peer, Rank};
+
+use crate::node_log::NodeLog;
+use crate::run_in_thread_pool;
+use crate::stored_logs::StoredLogs;
+
+/// A commit can be known to the leader alone, so only the rank shows the last blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub height: Height,
+    pub rank: Rank,
+}
+
+impl LogPosition {
+    pub fn is_behind(self, end: Self) -> bool {
+        self.height < end.height || self.rank < end.rank
+    }
+
+    pub fn merge_with(self, other: Self) -> Self {
+        Self { height: self.height.max(other.height), rank: self.rank.max(other.rank) }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct LogSummary {
+    /// The highest commit and the highest certificate. A quorum has reached each.
+    pub end: LogPosition,
+    /// For each validator that would vote from its log: its highest block of the confirmed history, and its last vote.
+    pub positions: BTreeMap<u16, LogPosition>,
+    /// A confirmed block that no validator's log has.
+    pub missing_block: Option<ConfirmedBlock>,
+}
+
+impl NodeLog {
+    /// A log may lack a sealed block, as after a join from a checkpoint.
+    fn lacks_block(&self, block: &ConfirmedBlock) -> bool {
+        self.find_block(block.height, block.hash).is_none()
+            && (block.height > self.reader.get_sealed_height()
+                || self.reader.read_block(block.height).is_some())
+    }
+}
+
+/// `confirmed_blocks` has the last one of each machine.
+pub fn summarize_logs(
+    data_dir: &DataDir,
+    scenario: &Scenario,
+    confirmed_blocks: &[ConfirmedBlock],
+) -> Result<LogSummary> {
+    run_in_thread_pool(|| {
+        let stored = StoredLogs::open_logs(data_dir, scenario)?;
+        let measure_log = |log: &NodeLog| {
+            let Peer::Validator(index) = log.owner else { return None };
+            let heights = log.uncommitted_blocks.iter().map(|block| block.get_height());
+            let stored_height = heights.fold(log.reader.get_committed_height(), Height::max);
+            let lacked_blocks = confirmed_blocks.iter().filter(|block| log.lacks_block(block));
+            let limits = lacked_blocks.map(|block| Height(block.height.0.saturating_sub(1)));
+            let (height, rank) =
+                (limits.fold(stored_height, Height::min), log.reader.get_voting_state()?.last_voted);
+            log.has_voting_state().then_some((index.0, LogPosition { height, rank }))
+        };
+        let get_end = |log: &NodeLog| LogPosition {
+            height: log.reader.get_committed_height(),
+            rank: log.certificate.as_ref().map(|certificate| certificate.vote.rank).unwrap_or_default(),
+        };
+        Ok(LogSummary {
+            end: stored.logs.iter().map(get_end).fold(LogPosition::default(), LogPosition::merge_with),
+            positions: stored.logs.iter().filter_map(measure_log).collect(),
+            missing_block: (confirmed_blocks.iter())
+                .find_map(|block| stored.find_missing_block(std::iter::once(*block))),
+        })
+    })
+}

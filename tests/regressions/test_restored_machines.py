@@ -1,0 +1,114 @@
+"""A backup of a machine starts only if the other machines show that it cannot fork the log."""
+
+import shutil
+
+import pytest
+
+from harness.conditions import require_setup, wait_until
+from harness.processes import run_tool
+from harness.records import build_bet
+
+
+def stop_machines(machines):
+    for machine in machines:
+        machine.launcher.communicate(timeout=60)
+        machine.launcher = None
+
+
+def start_with_backups(create_cluster, machine_count, copy_option="-a"):
+    """Returns a stopped cluster with one record, and a backup beside each machine's directory."""
+    cluster = create_cluster(machine_count, has_namespaces=False)
+    cluster.init_network("validators = 4")
+    cluster.start_machines(cluster.machines)
+    cluster.wait_for_ready()
+    cluster.save_values([0])
+    stop_machines(cluster.machines)
+    for machine in cluster.machines:
+        run_tool("cp", copy_option, machine.directory, machine.directory.with_suffix(".backup"))
+    return cluster
+
+
+def save_later_record(cluster, machines):
+    cluster.start_machines(machines)
+    cluster.retry_write([build_bet(1)], timeout_s=90).require_body()
+    stop_machines(machines)
+
+
+def restore_backups(machines):
+    for machine in machines:
+        shutil.rmtree(machine.directory)
+        machine.directory.with_suffix(".backup").rename(machine.directory)
+
+
+def is_refused(machine):
+    return "an earlier backup" in (machine.directory / "logs/supervisor.log").read_text()
+
+
+def assert_nodes_wait(cluster, awaited_machine):
+    expected = f"waits for machine {awaited_machine.name} to answer"
+    assert wait_until(lambda: any(expected in reason for reason in cluster.get_state()["pending"]), 30)
+    assert cluster.retry_write(timeout_s=3).status != 200, "position 1 has a second receipt"
+
+
+@pytest.mark.parametrize("copy_option", ["-a", "-al"])
+def test_restored_gateway_machine_forks_log(create_cluster, copy_option):
+    cluster = start_with_backups(create_cluster, 3, copy_option)
+    restored, witness, lagging = cluster.machines
+    save_later_record(cluster, [restored, witness])
+    restore_backups([restored])
+    cluster.start_machines([lagging, restored])
+    assert_nodes_wait(cluster, witness)
+    cluster.start_machines([witness])
+    assert restored.launcher.wait(60) == 1
+    assert is_refused(restored)
+    restored.kill_processes()
+    assert "an earlier backup" in str(restored.boot_machine())
+
+
+def test_backups_of_small_machines_form_no_quorum(create_cluster):
+    cluster = start_with_backups(create_cluster, 4)
+    *restored_machines, witness = cluster.machines
+    save_later_record(cluster, [*restored_machines[:2], witness])
+    restore_backups(restored_machines)
+    cluster.start_machines(restored_machines)
+    assert_nodes_wait(cluster, witness)
+    cluster.start_machines([witness])
+    assert wait_until(lambda: any(map(is_refused, restored_machines)), 60)
+    assert cluster.retry_write(timeout_s=3).status != 200, "position 1 has a second receipt"
+
+
+def test_backup_of_one_small_machine_counts_as_lost_until_it_has_caught_up(create_cluster):
+    cluster = start_with_backups(create_cluster, 4)
+    *others, restored = cluster.machines
+    save_later_record(cluster, cluster.machines)
+    restore_backups([restored])
+    cluster.start_machines(others)
+    cluster.retry_write([build_bet(2)], timeout_s=90).require_body()
+    fault_id = cluster.inject_fault("crash", validators=[3])
+    cluster.start_machines([restored])
+    assert wait_until(cluster.list_lost_validators, 30) == [3]
+    cluster.end_fault(fault_id)
+    assert wait_until(lambda: not cluster.list_lost_validators(), 60)
+    assert cluster.read_values(role="validators", index=3) == [0, 1, 2]
+
+
+def test_backups_of_one_stop_resume(create_cluster):
+    cluster = start_with_backups(create_cluster, 4)
+    save_later_record(cluster, cluster.machines)
+    restore_backups(cluster.machines)
+    cluster.start_machines(cluster.machines)
+    cluster.wait_for_ready()
+    assert cluster.save_records()["first_position"] == 1
+
+
+def test_older_logs_in_the_original_directory_are_refused(create_cluster):
+    """As after the rollback of a file system, which keeps the marker."""
+    cluster = start_with_backups(create_cluster, 3)
+    restored, *others = cluster.machines
+    save_later_record(cluster, cluster.machines)
+    for name in "validators", "gateways":
+        shutil.rmtree(restored.directory / name)
+        (restored.directory.with_suffix(".backup") / name).rename(restored.directory / name)
+    cluster.start_machines(others)
+    require_setup(wait_until(lambda: others[0].call_control("/v1/network").status == 200, 60), "no status")
+    assert "has older logs" in str(restored.boot_machine())
