@@ -110,9 +110,7 @@ class ReadChecker:
             if not positions:
                 self.require_fresh(read, end, subject)
         else:
-            start = 0 if read["next_position"] is None else read["next_position"] + 1
-            # The node may lack the records that it has not confirmed.
-            end = min(read["position"] + 1, max(self.get_confirmed_count(read), max(positions, default=-1) + 1))
+            start, end = 0 if read["next_position"] is None else read["next_position"] + 1, read["position"] + 1
         expected_positions = matches[bisect.bisect_left(matches, start) : bisect.bisect_left(matches, end)]
         expected_positions.sort(reverse=read["order"] == "desc")
         require_equal(positions, expected_positions, "reads", f"the positions of {subject}")

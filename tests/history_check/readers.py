@@ -193,6 +193,8 @@ class FailoverReader(Reader):
         record_filter |= random.choice([{}, {"kind": "bet"}])
         end_position, order = self.writers.end_position, random.choice(["asc", "desc"])
         position = random.choice([end_position, max(end_position - 100, 0), random.randint(0, end_position)])
+        # A descending page continues one from the node that has confirmed this position.
+        position = max(position - 1, 0) if order == "desc" else position
         path = f"/v1/records?{urlencode(record_filter)}&from={position}&order={order}&limit={random.choice([1, 50])}"
         self.fetch_body("filtered_page", path, position=position, filter=record_filter, order=order)
 

@@ -10,6 +10,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness.conditions import require_setup, wait_until
 from harness.connections import open_connection
 from harness.processes import start_process
@@ -76,3 +78,26 @@ def test_busy_core_starves_gateway_streams(stack, start_network):
     delay_s = max(event_times[index] - receipt_time for index, receipt_time in enumerate(receipt_times))
     assert delay_s < max_delay_s, f"an event came {delay_s:.1f} s after its receipt"
     assert outcome_delay.result() < max_delay_s
+
+
+@pytest.mark.parametrize(
+    ("fault", "role", "index"),
+    [
+        ({"fault_type": "lag_reads", "gateways": [1], "delay": "10s"}, "gateways", 1),
+        ({"fault_type": "partition", "validators": [3]}, "validators", 3),
+    ],
+    ids=["gateway", "validator"],
+)
+def test_descending_page_from_a_lagging_node_has_no_gap(start_network, fault, role, index):
+    network = start_network("gateways = 2")
+    network.wait_for_height(network.save_records([build_bet(value) for value in range(10)])["height"], role, [index])
+    fault_id = network.inject_fault(**fault)
+    network.save_values(range(10, 20))
+    first_page = network.get_json("/v1/records?order=desc&limit=5")
+    path = f"/v1/records?order=desc&from={first_page['next_position']}"
+
+    response = network.call_node(path, role=role, index=index)
+    assert response.status == 503 or response.body["records"][0]["data"] == 14, response.body
+    network.end_fault(fault_id)
+    page = network.get_json(path, role=role, index=index)
+    assert [record["data"] for record in first_page["records"] + page["records"]] == list(range(19, -1, -1))

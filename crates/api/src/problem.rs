@@ -94,6 +94,14 @@ impl Problem {
         problem
     }
 
+    /// For a descending page whose `from` another node may have, so that the records in between are not skipped.
+    pub fn create_beyond_log(from: u64, record_count: u64) -> Self {
+        Self::create_unavailable(format!(
+            "`from` is {from}, but this node's log ends before position {record_count}; retry, or omit `from` to \
+             start at its last record"
+        ))
+    }
+
     /// A 503 for a condition that is expected to end.
     pub fn create_unavailable(detail: impl ToString) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, detail).with_retry_after(1)

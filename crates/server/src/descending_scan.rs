@@ -4,6 +4,7 @@
 //! ends at its position, reads them in reverse, and doubles the window. See `journal/prefix-and-descending-reads.md`.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::response::Response;
@@ -25,10 +26,22 @@ const MAX_SHORT_RECORD_COUNT: usize = 1 << 13;
 /// A validator fetches each batch from other nodes, and these fetches overlap.
 const MAX_CONCURRENT_LOAD_COUNT: usize = 6;
 
-/// Starts at `scan.position`, or at the last record if that is lower. The page is empty only at the start of the log.
+/// The position of a scan without `from`, which starts at the last record.
+pub(crate) const LAST_POSITION: Position = Position(u64::MAX);
+/// For a position that another node has served. It covers the lag of a gateway, and of a learner under load.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The page is empty only at the start of the log.
 pub(crate) async fn read_descending_page(mut reader: ReadState, scan: Scan) -> Result<Response, Problem> {
     reader.check_readable()?;
-    let end_position = reader.get_end_position().min(Position(scan.position.0.saturating_add(1)));
+    let end_position = if scan.position == LAST_POSITION {
+        reader.get_end_position()
+    } else {
+        tokio::time::timeout(CATCH_UP_TIMEOUT, reader.wait_for_position(scan.position))
+            .await
+            .map_err(|_| Problem::create_beyond_log(scan.position.0, reader.get_end_position().0))?;
+        scan.position.get_next()
+    };
     let size = ReadSize::from_entry_count(end_position.0.min(scan.limit as u64));
     let mut cursor = DescendingScan { scan, end_position, max_record_count: MAX_SHORT_RECORD_COUNT };
     let mut queue = (reader.find_region(end_position), size);
@@ -192,11 +205,10 @@ mod tests {
         for _ in 0..60 {
             *log.index_page_batch_count.lock() = rng.random_bool(0.5).then_some(4);
             let prefix = rng.random_bool(0.8).then(|| rng.random_range(0..70).to_string());
-            let (from, limit) = (rng.random_range(0..1_100), [1, 7, 1_000][rng.random_range(0..3)]);
-            let is_match = |&position: &u64| {
-                keys.get(position as usize)
-                    .is_some_and(|key| key.starts_with(prefix.as_deref().unwrap_or("")))
-            };
+            let (from, limit) =
+                (rng.random_range(0..keys.len() as u64), [1, 7, 1_000][rng.random_range(0..3)]);
+            let is_match =
+                |&position: &u64| keys[position as usize].starts_with(prefix.as_deref().unwrap_or(""));
             let (mut actual, mut next_position) = (Vec::new(), Some(from));
             while let Some(position) = next_position {
                 let page = read_page(&reader, prefix.as_deref(), position, limit).await;
@@ -209,6 +221,18 @@ mod tests {
             }
             assert_eq!(actual, Vec::from_iter((0..=from).rev().filter(is_match)), "{prefix:?} from {from}");
         }
+    }
+
+    #[tokio::test]
+    async fn page_from_beyond_the_log_waits_for_its_first_record_or_is_refused() {
+        let (log, reader) = TestLog::create_reader();
+        log.append_batch(["a"].map(format_record));
+        let append_records = async { log.append_batch(["b", "c"].map(format_record)) };
+        let (page, ()) = tokio::join!(biased; read_page(&reader, None, 2, 10), append_records);
+        assert_eq!(page.positions, [2, 1, 0]);
+        assert_eq!(read_page(&reader, None, LAST_POSITION.0, 1).await.positions, [2]);
+        let scan = Scan { format: &FORMAT, filter: LabelFilter::default(), position: Position(3), limit: 1 };
+        assert_eq!(read_descending_page(reader, scan).await.unwrap_err().status, 503);
     }
 
     #[tokio::test]

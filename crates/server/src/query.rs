@@ -11,6 +11,7 @@ use wildgate_api::schema::Order;
 use wildgate_payload::LabelFilter;
 use wildgate_types::Position;
 
+use crate::descending_scan::LAST_POSITION;
 use crate::scan::{Scan, ScanFormat};
 
 pub const DEFAULT_PAGE_LIMIT: u64 = 1_000;
@@ -75,7 +76,7 @@ impl QueryParameters {
         self.check_names(&["from", "limit", "key", "key_prefix", "kind", "order"])?;
         let ((from, limit), order) = (self.parse_page(max_limit)?, self.parse_order()?);
         let starts_at_end = order == Order::Desc && self.get_value("from").is_none();
-        let position = Position(if starts_at_end { u64::MAX } else { from });
+        let position = if starts_at_end { LAST_POSITION } else { Position(from) };
         Ok((Scan { format, filter: self.parse_filter(), position, limit }, order))
     }
 

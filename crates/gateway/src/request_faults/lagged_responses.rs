@@ -80,6 +80,11 @@ impl ReadFaults {
         let is_descending =
             parameters.iter().any(|(name, value)| name == "order" && value.eq_ignore_ascii_case("desc"));
         let (earlier_uri, empty_page) = if is_descending {
+            let from =
+                parameters.iter().find(|(name, _)| name == "from").and_then(|(_, text)| text.parse().ok());
+            if let Some(from) = from {
+                return Err(Problem::create_beyond_log(from, end));
+            }
             (end.checked_sub(1).and_then(|from| replace_parameter(uri, "from", from)), json!({"records": []}))
         } else {
             let page: Page<Entry> = parse_body(response.into_body()).await?;

@@ -72,9 +72,10 @@ fn write_event(output: &mut Vec<u8>, position: Position, height: Height, record:
 /// A page ends at 2 MiB or 256 batches, so read until one is empty. A record must pass every filter that
 /// is given. A filtered page has `next_position`, which is the `from` of the next page.
 ///
-/// With `order=desc`, the page starts at `from` or at the last record, and continues toward position 0. Only
-/// its last page lacks `next_position`, and only that page can be empty. With `retain`, the page that ends at
-/// the first remaining position has a `next_position`, which gets 410.
+/// With `order=desc`, the page starts at `from`, or without it at the last record, and continues toward
+/// position 0. Only its last page lacks `next_position`, and only that page can be empty. A node that lacks the
+/// position `from` waits 1 s for it and then answers 503, so pages from different nodes have no gap. With
+/// `retain`, the page that ends at the first remaining position has a `next_position`, which gets 410.
 ///
 /// A gateway has an index for the filters, and a validator scans its log. The index holds a key's prefixes up
 /// to each of its first three separators, `/` or `:`. So `key_prefix=table/7/` is as fast as `key`, while
