@@ -121,7 +121,6 @@ def test_restore_keeps_stale_readings(tmp_path, start_network):
     assert_late_draw(network, network.write_records([build_draw("known", public_round)], query="?allow_late=true"))
 
 
-@pytest.mark.open_bug("a draw on a known value is not late")
 def test_restore_reopens_on_demand_round(tmp_path, start_network):
     network = start_network('beacon_mode = "on_demand"')
     network.stop_nodes()
@@ -134,7 +133,8 @@ def test_restore_reopens_on_demand_round(tmp_path, start_network):
         require_setup(draws[-1]["status"] == "ready", f"the draw is not ready: {draws[-1]}")
         network.stop_nodes()
 
-    assert draws[1]["late"] or draws[1]["round"] > draws[0]["round"], "a draw on a known value is not late"
+    assert draws[1]["round"] != draws[0]["round"], "the restored network repeats a published round"
+    assert not any(draw["late"] for draw in draws)
 
 
 @pytest.fixture

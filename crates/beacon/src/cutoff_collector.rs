@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use wildgate_types::limits::{MAX_CUTOFF_COUNT, MAX_CUTOFF_QUERY_COUNT};
+use wildgate_types::limits::{MAX_CUTOFF_COUNT, MAX_CUTOFF_QUERY_COUNT, MAX_QUERY_RANGE_COUNT};
 use wildgate_types::{
     Cutoff, CutoffQuery, CutoffReply, CutoffRequest, Height, OperatorIndex, Position, ProducerClock,
     ProducerId, Round, RoundRange,
@@ -17,20 +17,21 @@ use wildgate_types::{
 
 use crate::BeaconLedger;
 use crate::commit_times::{CommitTime, CommitTimes};
-use crate::cutoff_vote::{CutoffVote, VoteResult, limit_ranges};
+use crate::cutoff_vote::{CutoffVote, VoteResult, merge_ranges};
 use crate::uncovered_batches::UncoveredBatches;
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
 /// An answer that takes longer may describe a time long after the commit. It includes the operator's write.
 const MAX_FINAL_ROUND_TRIP: Duration = Duration::from_millis(500);
-/// Bounds the memory while draws get no cutoffs. The rounds of a further batch are loaded when they are needed.
+/// Bounds the memory while draws get no cutoffs. The rounds of a further batch, or of one with more ranges than a
+/// query holds, are loaded when they are needed.
 const MAX_OWN_BATCH_COUNT: usize = 4_096;
 
 /// The rounds that the draws of committed batches name, by each batch's first position.
 pub type BatchRounds = BTreeMap<Position, BTreeSet<Round>>;
 
 fn convert_to_ranges(rounds: &BTreeSet<Round>) -> Vec<RoundRange> {
-    limit_ranges(rounds.iter().map(|&round| round.into()).collect())
+    merge_ranges(rounds.iter().map(|&round| round.into()).collect())
 }
 
 /// One producer's draws without a cutoff in the chain.
@@ -91,7 +92,7 @@ impl UncoveredDraws {
             .filter(move |(_, vote)| vote.compute_result(now) == VoteResult::AwaitingAnswers);
         open_votes.filter_map(move |(&height, vote)| {
             let CommitTime { clock_round, age, .. } = self.commit_times.find_time(now, height)?;
-            let (block_hash, rounds) = (vote.block_hash, vote.get_rounds().to_vec());
+            let (block_hash, rounds) = (vote.block_hash, vote.build_query_ranges());
             Some(CutoffQuery { height, block_hash, age_us: age.as_micros() as u64, clock_round, rounds })
         })
     }
@@ -138,8 +139,9 @@ impl CutoffCollector {
             return;
         }
         let batch_rounds = &mut self.draws.entry(self.producer).or_default().batch_rounds;
-        if batch_rounds.len() < MAX_OWN_BATCH_COUNT {
-            batch_rounds.insert(first_position, convert_to_ranges(rounds));
+        let ranges = convert_to_ranges(rounds);
+        if batch_rounds.len() < MAX_OWN_BATCH_COUNT && ranges.len() <= MAX_QUERY_RANGE_COUNT {
+            batch_rounds.insert(first_position, ranges);
         }
     }
 
@@ -170,6 +172,11 @@ impl CutoffCollector {
         let update = (ledger.get_height(), margin_round);
         if self.last_update.replace(update) != Some(update) || (is_active && self.restored_times.is_some()) {
             self.update_draws(ledger, margin_round.max(ledger.get_due_round(unix_ms)), is_active);
+        }
+        for draws in self.draws.values_mut() {
+            if draws.votes.values_mut().next().is_some_and(|vote| vote.narrow_rounds(now)) {
+                draws.next_send_time = Duration::ZERO;
+            }
         }
         let mut requests = Vec::new();
         for (&producer, draws) in self.draws.iter_mut().filter(|(_, draws)| draws.next_send_time <= now) {
@@ -211,8 +218,9 @@ impl CutoffCollector {
                 .checked_sub(Duration::from_micros(reply.send_time_us))
                 .is_some_and(|delay| delay <= MAX_FINAL_ROUND_TRIP);
         for answer in reply.answers {
-            if let Some(vote) =
-                draws.votes.get_mut(&answer.height).filter(|vote| vote.block_hash == answer.block_hash)
+            if let Some(vote) = draws.votes.get_mut(&answer.height)
+                && vote.block_hash == answer.block_hash
+                && u128::from(reply.send_time_us) >= vote.min_send_time.as_micros()
             {
                 vote.record_answer(now, operator, answer, is_final);
             }

@@ -10,14 +10,16 @@ pub(crate) const OPERATOR_QUORUM: usize = 2;
 /// From the second operator's first answer: the wait for lower answers, if those could clear a draw's flag.
 pub const LOWER_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// At most `MAX_QUERY_RANGE_COUNT` ranges that include all of `ranges`.
-pub(crate) fn limit_ranges(mut ranges: Vec<RoundRange>) -> Vec<RoundRange> {
+/// Ascending ranges with the same rounds as `ranges`, and with a gap between any two.
+pub(crate) fn merge_ranges(mut ranges: Vec<RoundRange>) -> Vec<RoundRange> {
     ranges.sort_unstable();
-    ranges.dedup();
-    if let Some(last) = ranges.iter().skip(MAX_QUERY_RANGE_COUNT - 1).map(|range| range.last).max() {
-        ranges.truncate(MAX_QUERY_RANGE_COUNT);
-        ranges[MAX_QUERY_RANGE_COUNT - 1].last = last;
-    }
+    ranges.dedup_by(|upper, lower| {
+        let is_adjacent = upper.first <= lower.last.get_next();
+        if is_adjacent {
+            lower.last = lower.last.max(upper.last);
+        }
+        is_adjacent
+    });
     ranges
 }
 
@@ -35,6 +37,8 @@ pub(crate) enum VoteResult {
     AwaitingAnswers,
     /// Rounds were signed early, and only the payloads tell whether the draws name them.
     AwaitingRounds,
+    /// The query has included this early round only because it joins ranges.
+    UnnamedRound(Round),
     Decided(Round),
 }
 
@@ -44,6 +48,8 @@ pub(crate) struct CutoffVote {
     pub first_positions: Vec<Position>,
     /// `None` until the rounds of all those batches are known.
     rounds: Option<Vec<RoundRange>>,
+    /// An earlier request has asked about further rounds.
+    pub min_send_time: Duration,
     answers: [Option<LowestAnswer>; OPERATOR_COUNT],
     /// `None` until a quorum has answered.
     deadline: Option<Duration>,
@@ -51,7 +57,14 @@ pub(crate) struct CutoffVote {
 
 impl CutoffVote {
     pub fn new(block_hash: Digest, first_positions: Vec<Position>) -> Self {
-        Self { block_hash, first_positions, rounds: None, answers: [None; _], deadline: None }
+        Self {
+            block_hash,
+            first_positions,
+            rounds: None,
+            min_send_time: Duration::ZERO,
+            answers: [None; _],
+            deadline: None,
+        }
     }
 
     /// Takes the rounds of the batches if `find_rounds` has them all, and then discards the answers about all rounds.
@@ -60,12 +73,30 @@ impl CutoffVote {
             && let Some(ranges) = self.first_positions.iter().map(find_rounds).collect::<Option<Vec<_>>>()
         {
             (self.rounds, self.answers, self.deadline) =
-                (Some(limit_ranges(ranges.concat())), [None; _], None);
+                (Some(merge_ranges(ranges.concat())), [None; _], None);
         }
     }
 
-    pub fn get_rounds(&self) -> &[RoundRange] {
+    fn get_rounds(&self) -> &[RoundRange] {
         self.rounds.as_deref().unwrap_or(&[RoundRange::ALL])
+    }
+
+    /// At most `MAX_QUERY_RANGE_COUNT` ranges that include all rounds. The lowest one has the excess.
+    pub fn build_query_ranges(&self) -> Vec<RoundRange> {
+        let rounds = self.get_rounds();
+        let mut ranges = rounds[rounds.len().saturating_sub(MAX_QUERY_RANGE_COUNT)..].to_vec();
+        if let Some(lowest) = ranges.first_mut() {
+            lowest.first = rounds[0].first;
+        }
+        ranges
+    }
+
+    /// If the result is an early round that no draw names, starts again with the rounds below it. Returns whether it has.
+    pub fn narrow_rounds(&mut self, now: Duration) -> bool {
+        let VoteResult::UnnamedRound(cutoff) = self.compute_result(now) else { return false };
+        self.rounds.iter_mut().for_each(|rounds| rounds.retain(|range| range.last < cutoff));
+        (self.answers, self.deadline, self.min_send_time) = ([None; _], None, now);
+        true
     }
 
     pub fn has_quorum(&self) -> bool {
@@ -114,6 +145,13 @@ impl CutoffVote {
             self.compute_quorum_round(|answer| answer.map_or(Round(u64::MAX), |answer| answer.clock_round));
         if self.rounds.is_none() && cutoff > clock_round {
             return VoteResult::AwaitingRounds;
+        }
+        let rounds = self.get_rounds();
+        let joined_ranges = &rounds[..(rounds.len() + 1).saturating_sub(MAX_QUERY_RANGE_COUNT)];
+        if cutoff > clock_round
+            && joined_ranges.windows(2).any(|pair| pair[0].last < cutoff && cutoff < pair[1].first)
+        {
+            return VoteResult::UnnamedRound(cutoff);
         }
         VoteResult::Decided(cutoff)
     }

@@ -79,17 +79,18 @@ impl Client {
         light_client: LightClient,
         observer: ChainObserver,
     ) -> io::Result<Self> {
-        Self::start_with_clock_file(config, light_client, observer, None, false)
+        Self::start_with_clock_file(config, light_client, observer, None, false, None)
     }
 
     /// Like `start`. With the same `clock_file` in each process, a crash while the operators are unreachable makes no draw late.
-    /// With `takes_lease`, its first fence takes the write lease.
+    /// With `takes_lease`, its first fence takes the write lease. `round_jump_seed` is for the gateways of a restored network.
     pub fn start_with_clock_file(
         config: ClientConfig,
         light_client: LightClient,
         observer: ChainObserver,
         clock_file: Option<ClockFile>,
         takes_lease: bool,
+        round_jump_seed: Option<u64>,
     ) -> io::Result<Self> {
         let ClientConfig { producer, keys, addresses, tuning } = config;
         let committee = light_client.get_chain().get_committee().clone();
@@ -109,6 +110,7 @@ impl Client {
             commit_times: clock_file.as_ref().map_or(Vec::new(), ClockFile::list_commit_times),
         };
         let mut producer = Producer::new(config, light_client, clock.read_time());
+        round_jump_seed.into_iter().for_each(|seed| producer.request_round_jump(seed));
         let (status_sender, status) = watch::channel(producer.get_status());
         let (lease_sender, lease) = watch::channel(producer.get_status().lease);
         let (rounds, round_receiver) = mpsc::channel(MAX_QUEUED_ROUND_COUNT);

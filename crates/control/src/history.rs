@@ -66,6 +66,15 @@ pub struct MachineHistory {
     /// The validators that count as wiped or rolled back until they have caught up and vote, as after a replacement of this machine.
     #[serde(default)]
     pub unproven_validators: BTreeMap<u16, Disk>,
+    /// Random for each launch.
+    #[serde(default)]
+    pub launch_id: Option<u64>,
+    /// The `launch_id` before it, unless this directory may have been copied or restored since.
+    #[serde(default)]
+    pub previous_launch_id: Option<u64>,
+    /// Set from the first launch of a copy until the network is ready. It selects the copy's on-demand rounds.
+    #[serde(default)]
+    pub round_jump_seed: Option<u64>,
 }
 
 impl MachineHistory {

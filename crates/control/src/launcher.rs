@@ -75,10 +75,10 @@ impl LaunchOptions {
         }
         let (data_dir, scenario) = match (source, &self.data_dir) {
             (Some(source), _) => {
-                let scenario =
+                let (scenario, has_seed) =
                     RestoreSource::open_source(source)?.manifest.select_scenario(&self.network, source)?;
                 data_dir.iter().try_for_each(check_restore_target)?;
-                (data_dir, scenario)
+                return Ok((data_dir, scenario, has_seed));
             }
             (None, Some(path)) => {
                 let (data_dir, scenario) = select_scenario(path, &self.network, self.host.as_deref())?;
@@ -103,7 +103,7 @@ pub struct LaunchRequest {
     /// The content of the lease whose expiry the launcher has waited for.
     pub expired_lease: Option<Vec<u8>>,
     pub scenario: Scenario,
-    /// Whether the user has chosen the scenario's seed. It is set only with `machines`.
+    /// Whether the user has chosen the scenario's seed. It is set only with `machines` or `source`.
     pub has_seed: bool,
     pub election_delay: Option<Duration>,
     pub machines: MachineOptions,

@@ -100,7 +100,9 @@ impl NetworkOptions {
     pub(crate) fn check_resume(&self, stored: &Scenario, data_dir: &Path, is_copy: bool) -> Result<()> {
         let requested = match self.scenario {
             // The release that stored the scenario may have accepted more than this one.
-            Some(_) if is_copy => self.inherit_genesis_keys(stored, data_dir, |_| Ok(()))?,
+            Some(_) if is_copy => {
+                self.inherit_genesis_keys(&self.read_source()?, stored, data_dir, |_| Ok(()))?
+            }
             Some(_) => {
                 let mut source = self.read_source()?;
                 source.scenario.select_stored_preset(stored);
@@ -130,22 +132,24 @@ impl NetworkOptions {
         )
     }
 
-    /// The scenario of a copy of the network in `source`. It keeps the keys that genesis has fixed.
-    pub(crate) fn derive_scenario(&self, stored: &Scenario, source: &Path) -> Result<Scenario> {
-        let scenario = self.inherit_genesis_keys(stored, source, validate_scenario)?;
+    /// The scenario of a copy of the network in `source`, and whether the options set its seed. It keeps the keys
+    /// that genesis has fixed.
+    pub(crate) fn derive_scenario(&self, stored: &Scenario, source: &Path) -> Result<(Scenario, bool)> {
+        let scenario_source = self.read_source()?;
+        let scenario = self.inherit_genesis_keys(&scenario_source, stored, source, validate_scenario)?;
         if scenario != *stored {
             validate_scenario(&scenario)?;
         }
-        Ok(scenario)
+        Ok((scenario, scenario_source.has_seed()))
     }
 
     fn inherit_genesis_keys(
         &self,
+        scenario_source: &ScenarioSource,
         stored: &Scenario,
         source: &Path,
         validate: fn(&Scenario) -> Result<(), FieldError>,
     ) -> Result<Scenario> {
-        let scenario_source = self.read_source()?;
         let mut requested = match &self.scenario {
             Some(_) => scenario_source.build_scenario(stored, validate)?,
             None => self.override_keys(stored.clone()),

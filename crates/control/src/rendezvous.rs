@@ -156,7 +156,7 @@ impl MachineOptions {
                     !source.is_dir(),
                     "--from is a directory; --machines needs a file from `wildgate snapshot`"
                 );
-                (SnapshotFile::open_file(source)?.manifest.select_scenario(options, source)?, true)
+                SnapshotFile::open_file(source)?.manifest.select_scenario(options, source)?
             }
             None => {
                 let source = options.read_source()?;

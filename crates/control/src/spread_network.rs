@@ -144,6 +144,7 @@ impl SpreadNetwork {
     pub fn restore_network(
         path: &Path,
         mut settings: Settings,
+        has_seed: bool,
         manifest: &SnapshotManifest,
         write_logs: impl FnOnce(&dyn Fn(Peer) -> PathBuf) -> Result<()>,
     ) -> Result<Self> {
@@ -152,7 +153,7 @@ impl SpreadNetwork {
             "the snapshot lacks the history that `retain` has removed; restore it on one machine"
         );
         settings.has_duplicate_share = manifest.has_duplicate_share;
-        settings.renew_copy_id();
+        settings.renew_copy_id(has_seed);
         let (root, Placement { hosts, .. }) = (DataDir::new(path)?, &settings.placement);
         let machine_dirs =
             hosts.iter().map(|host| DataDir::new(&root.get_path().join(host))).collect::<Result<Vec<_>>>()?;

@@ -206,6 +206,7 @@ fn start_gateway(
         tuning,
         trusted_validator,
         is_launch_complete,
+        round_jump_seed,
         gateway_count,
         ..
     } = config;
@@ -238,9 +239,15 @@ fn start_gateway(
     let client_config = ClientConfig { producer, keys, addresses, tuning };
     // A restarted gateway 0 leaves the lease to a gateway that has taken it meanwhile.
     let takes_lease = producer.0 == 0 && (gateway_count == 1 || !is_launch_complete);
-    let client =
-        Client::start_with_clock_file(client_config, light_client, observer, Some(clock_file), takes_lease)?
-            .with_own_key_index();
+    let client = Client::start_with_clock_file(
+        client_config,
+        light_client,
+        observer,
+        Some(clock_file),
+        takes_lease,
+        round_jump_seed,
+    )?
+    .with_own_key_index();
     let labels =
         Arc::new(LabelIndex::create(&data_dir).context("cannot create the file of the label filters")?);
     let seal_labels = labels.clone();

@@ -68,6 +68,9 @@ pub struct NodeConfig {
     pub keys: NodeKeys,
     /// See `wildgate_types::get_share_index`.
     pub has_duplicate_share: bool,
+    pub share_tenure: ShareTenure,
+    /// Set in a restored network until it has been ready. See `wildgate_beacon::RoundJump`.
+    pub round_jump_seed: Option<u64>,
     pub data_dir: PathBuf,
     pub addresses: AddressBook,
     pub tuning: Tuning,
@@ -83,6 +86,14 @@ pub struct NodeConfig {
     /// Makes a gateway believe this validator without verifying anything.
     pub trusted_validator: Option<ValidatorIndex>,
     pub gateway_count: u16,
+}
+
+/// A period in which no other directory signs with an operator's share.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShareTenure {
+    pub id: u64,
+    /// The tenure that this one continues, if nothing else can have signed in between.
+    pub previous_id: Option<u64>,
 }
 
 /// Names the instance that a client expects. A server of another instance answers 421.

@@ -4,6 +4,7 @@
 //! `poll_log_write` and `take_messages`.
 
 mod deliveries;
+mod joint_drift;
 mod log_access;
 mod requests;
 
@@ -47,6 +48,8 @@ pub struct Operator {
     /// The rounds, and the other operators' requests for partials, that wait for a write of `log`.
     unstored_deliveries: BTreeMap<Round, BTreeSet<Recipient>>,
     unstored_requests: BTreeSet<(Round, OperatorIndex)>,
+    /// The rounds that wait until the clock of another operator reaches them too.
+    early_deliveries: BTreeMap<Round, BTreeSet<Recipient>>,
     /// By operator.
     copy_paces: [Pace; OPERATOR_COUNT],
     producer_requests: RoundQueue,
@@ -81,6 +84,7 @@ impl Operator {
             log: is_periodic.then(|| SigningLog::new(index, now.uptime, log_content)),
             unstored_deliveries: BTreeMap::new(),
             unstored_requests: BTreeSet::new(),
+            early_deliveries: BTreeMap::new(),
             copy_paces: [COPY_PACE; _],
             last_round: Round(due_round.0.saturating_sub(1)),
             max_due_round: due_round,
@@ -107,11 +111,10 @@ impl Operator {
         // The ending stall covers the rounds that fell due since the last timer input.
         self.skip_backlog(unix_ms);
         self.outbox.set_delay(faults.delay);
-        let previous_round = self.get_clock_round(unix_ms);
         self.faults = faults;
-        if self.get_clock_round(unix_ms) < previous_round || self.faults.stall.is_some() {
-            self.log.iter_mut().for_each(SigningLog::end_drift);
-        }
+        let clock_round = self.get_clock_round(unix_ms);
+        self.log.iter_mut().for_each(|log| log.limit_drift(clock_round));
+        self.announce_drift(unix_ms);
         self.handle_timer(unix_ms);
     }
 
@@ -180,6 +183,9 @@ impl Operator {
         let Now { unix_ms, uptime } = now;
         match (peer, message, &mut self.log) {
             (_, Message::AttestationRequest { round }, _) => {
+                if let Peer::Operator(sender) = peer {
+                    self.record_other_clock(now, sender, round);
+                }
                 self.handle_request(unix_ms, Recipient::Peer(peer), round)
             }
             (Peer::Operator(sender), Message::PartialSignature { round, signature }, _) => {
@@ -296,6 +302,7 @@ impl Operator {
             self.last_round = self.get_clock_round(unix_ms);
             self.exchange.clear_pending();
             self.unstored_deliveries.clear();
+            self.early_deliveries.clear();
             self.backlog.clear_rounds();
             self.outbox.clear_deliveries();
         }

@@ -44,6 +44,13 @@ impl SignedRounds {
         }
     }
 
+    pub fn remove_rounds_after(&mut self, round: Round) {
+        self.0.retain(|first, (last, _)| {
+            *last = round.min(*last);
+            *first <= round
+        });
+    }
+
     /// Makes all rounds precede any commit.
     pub fn reset_times(&mut self) {
         self.0.values_mut().for_each(|(_, time_us)| *time_us = 0);

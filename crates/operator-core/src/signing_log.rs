@@ -2,7 +2,8 @@
 //!
 //! - A round is stored before it is signed: only this module creates the [`StoredRound`] that signing requires.
 //! - A commit's time is stored before a producer gets an answer on it, so that the sender's successor gets no higher one.
-//! - An operator that has lost its file answers only once it has copied the rounds of both others.
+//! - An operator trusts its file only if nothing else can have signed with its share since the file's last entry.
+//!   Otherwise it answers only once it has copied the rounds of both others.
 //!
 //! A *log time* is the machine's uptime in microseconds, plus an offset that puts each boot after all stored times.
 
@@ -27,7 +28,7 @@ const MAX_QUEUED_COUNT: usize = 1_024;
 const MAX_APPENDED_ENTRY_COUNT: usize = 8_192;
 /// Bounds the fsyncs under a stream of draws, and the retries. A new round does not wait for it.
 const WRITE_PACE: Pace = Pace::new(250, 1);
-/// The log time of a round from another source. It precedes every commit.
+/// The log time of a round whose time is unknown. It precedes every commit.
 pub const IMPORT_TIME_US: u64 = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +38,7 @@ pub enum LogEntry {
     Rounds { range: RoundRange, time_us: u64 },
     /// The block was committed by `time_us`. `clock_round` is the lowest in the producers' queries.
     Commit { block_hash: Digest, time_us: u64, clock_round: Round },
-    /// The log has every round that the operator has signed.
+    /// The log has every round that was signed with the operator's share until the log's last entry.
     Complete,
 }
 
@@ -46,6 +47,8 @@ pub struct LogContent {
     /// The log time at which the machine's present boot began; `None` if `entries` are from another boot.
     pub boot_time_us: Option<u64>,
     pub entries: Vec<LogEntry>,
+    /// Another directory may have signed with the operator's share after the last of `entries`.
+    pub may_be_stale: bool,
 }
 
 /// Must be durable before it is confirmed.
@@ -105,6 +108,8 @@ pub(crate) struct SigningLog {
     commit_order: VecDeque<Digest>,
     /// By operator: this one needs its rounds, or has them.
     is_copy_missing: [bool; OPERATOR_COUNT],
+    /// The log time from which this log may lack signatures. It is the time of each round that is added while copies are missing.
+    gap_time_us: u64,
     /// The last round of each range that waits for the next write, by its first round.
     unstored_ranges: BTreeMap<Round, Round>,
     unstored_commits: BTreeSet<Digest>,
@@ -119,13 +124,16 @@ pub(crate) struct SigningLog {
 
 impl SigningLog {
     pub fn new(index: OperatorIndex, uptime: Duration, content: LogContent) -> Self {
+        let has_all_entries = content.entries.contains(&LogEntry::Complete);
+        let is_trusted = has_all_entries && !content.may_be_stale;
         let mut log = Self {
             boot_time_us: 0,
             rounds: SignedRounds::default(),
             drift_rounds: SignedRounds::default(),
             commits: BTreeMap::new(),
             commit_order: VecDeque::new(),
-            is_copy_missing: std::array::from_fn(|other| other != index.to_usize()),
+            is_copy_missing: std::array::from_fn(|other| !is_trusted && other != index.to_usize()),
+            gap_time_us: IMPORT_TIME_US,
             unstored_ranges: BTreeMap::new(),
             unstored_commits: BTreeSet::new(),
             queued_requests: Vec::new(),
@@ -145,8 +153,14 @@ impl SigningLog {
                     log.insert_commit(block_hash, CommitRecord { time_us, clock_round });
                     max_time_us = max_time_us.max(time_us);
                 }
-                LogEntry::Complete => log.is_copy_missing = [false; _],
+                LogEntry::Complete => {}
             }
+        }
+        if has_all_entries {
+            log.gap_time_us = max_time_us;
+        } else {
+            // A round that was stored again after a loss has too late a time.
+            log.rounds.reset_times();
         }
         // A virtual machine that returns to a snapshot keeps its boot id, with a lower uptime.
         let is_valid =
@@ -184,8 +198,13 @@ impl SigningLog {
         }
     }
 
-    pub fn end_drift(&mut self) {
-        self.drift_rounds = SignedRounds::default();
+    pub fn has_drift_round(&self, round: Round) -> bool {
+        self.drift_rounds.contains_round(round)
+    }
+
+    /// This operator's clock now shows `round`.
+    pub fn limit_drift(&mut self, round: Round) {
+        self.drift_rounds.remove_rounds_after(round);
     }
 
     /// Returns the earliest record of the block.
@@ -276,13 +295,10 @@ impl SigningLog {
         self.rounds.list_ranges().map(|(range, _)| range).collect()
     }
 
-    /// Each public round that this operator signed before it lost its file is in the `ranges` of one of the others.
+    /// Each public round that was signed with this operator's share is in the `ranges` of one of the others.
     pub fn copy_ranges(&mut self, sender: OperatorIndex, ranges: &[RoundRange]) {
         if std::mem::take(&mut self.is_copy_missing[sender.to_usize()]) {
-            // A round that was stored again since the loss has too late a time.
-            self.rounds.reset_times();
-            self.active_write.iter_mut().for_each(|write| write.time_us = IMPORT_TIME_US);
-            ranges.iter().for_each(|&range| self.rounds.insert_range(range, IMPORT_TIME_US));
+            ranges.iter().for_each(|&range| self.rounds.insert_range(range, self.gap_time_us));
             self.appended_count = None;
         }
     }
@@ -301,7 +317,7 @@ impl SigningLog {
     pub fn poll_write(&mut self, now: Now) -> Option<LogWrite> {
         self.get_write_delay_ms(now.unix_ms).filter(|delay_ms| *delay_ms == 0)?;
         self.write_pace.take_token(now.unix_ms);
-        let time_us = self.convert_uptime(now.uptime);
+        let time_us = if self.is_complete() { self.convert_uptime(now.uptime) } else { self.gap_time_us };
         let ranges = std::mem::take(&mut self.unstored_ranges).into_iter();
         let ranges = Vec::from_iter(ranges.map(|(first, last)| RoundRange { first, last }));
         let new_rounds = ranges.iter().map(|&range| LogEntry::Rounds { range, time_us });

@@ -1,6 +1,7 @@
 //! The process of a beacon operator. [`run_operator`] connects the state machine of `wildgate-operator-core` to the
 //! transport, the drand routes, a file and the clocks.
 
+mod early_round_files;
 mod legacy_files;
 mod log_file;
 mod process;

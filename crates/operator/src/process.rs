@@ -16,7 +16,7 @@ use wildgate_node::{
     NodeContext, NodeReport, ThreadPriority, get_confirmed_time_ms, lower_thread_priority,
     start_blocking_thread,
 };
-use wildgate_operator_core::{LogEntry, Now, Operator, OperatorKeys, Recipient};
+use wildgate_operator_core::{LogEntry, Now, Operator, OperatorKeys, RESERVATION_LEAD_MS, Recipient};
 use wildgate_server::{RoundSource, build_drand_router, trace_app_reads};
 use wildgate_transport::{EventReceiver, Transport, TransportEvent};
 use wildgate_types::{BlsSignature, Peer, Round};
@@ -89,7 +89,7 @@ struct EventLoop {
     transport: Transport,
     events: EventReceiver,
     requests: mpsc::Receiver<Round>,
-    log_file: LogFile,
+    log_file: Arc<Mutex<LogFile>>,
     /// At most one.
     log_writes: JoinSet<anyhow::Result<()>>,
     /// Whether the last write has failed, so that the retries are not logged.
@@ -105,9 +105,10 @@ impl EventLoop {
         operator.lock().set_faults(get_confirmed_time_ms(), self.faults.borrow_and_update().beacon.clone());
         self.publish_report();
         loop {
-            if let Some(write) = operator.lock().poll_log_write(read_time()) {
-                let log_file = self.log_file.clone();
-                self.log_writes.spawn_blocking(move || log_file.apply_write(write));
+            let write = operator.lock().poll_log_write(read_time());
+            if let Some(write) = write {
+                let (log_file, next_round) = (self.log_file.clone(), self.get_last_regular_round());
+                self.log_writes.spawn_blocking(move || log_file.lock().apply_write(write, next_round));
             }
             let messages = operator.lock().take_messages();
             messages.iter().for_each(|(peer, message)| self.transport.send(*peer, message));
@@ -133,6 +134,11 @@ impl EventLoop {
             // After every input, so that a stream of messages cannot postpone a due round.
             operator.lock().handle_timer(get_confirmed_time_ms());
         }
+    }
+
+    /// A later round is stored only because of a drift or a leak.
+    fn get_last_regular_round(&self) -> Round {
+        self.state.operator.lock().get_due_round(get_confirmed_time_ms() + RESERVATION_LEAD_MS)
     }
 
     fn handle_write_result(&mut self, result: anyhow::Result<()>) {
@@ -167,7 +173,7 @@ async fn serve_as_operator(context: NodeContext) -> anyhow::Result<()> {
         .with_context(|| format!("the bls key of operator {index} is not a valid threshold share"))?;
     lower_thread_priority(ThreadPriority::Read);
     start_blocking_thread(&Handle::current());
-    let log_file = LogFile::new(&config.data_dir, committee.get_network_id());
+    let log_file = LogFile::new(&config.data_dir, committee.get_network_id(), config.share_tenure);
     let mut log_content = log_file.read_content()?;
     log_content.entries.extend(config.is_first_start.then_some(LogEntry::Complete));
     let mut operator = Operator::new(committee.clone(), index, Box::new(keys), read_time(), log_content);
@@ -195,7 +201,7 @@ async fn serve_as_operator(context: NodeContext) -> anyhow::Result<()> {
         transport,
         events,
         requests,
-        log_file,
+        log_file: Arc::new(Mutex::new(log_file)),
         log_writes: JoinSet::new(),
         has_write_failed: false,
         faults,

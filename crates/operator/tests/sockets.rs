@@ -47,6 +47,8 @@ impl Operators {
             let identity = Peer::Operator(OperatorIndex(index as u8));
             let config = NodeConfig {
                 has_duplicate_share: false,
+                share_tenure: Default::default(),
+                round_jump_seed: None,
                 identity,
                 keys: NodeKeys::derive_from_seed(SEED, identity),
                 data_dir: directories[index].path().to_owned(),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use wildgate_beacon::{
-    BatchRounds, BeaconLedger, ClockReturnDetector, CommitTime, CutoffCollector, DrawGate,
+    BatchRounds, BeaconLedger, ClockReturnDetector, CommitTime, CutoffCollector, DrawGate, RoundJump,
 };
 use wildgate_consensus::{Envelope, LightClient, Now};
 use wildgate_payload::SealedPayload;
@@ -94,6 +94,8 @@ pub struct Producer<Reply> {
     poller: ProgressPoller,
     beacon: BeaconSubmitter,
     return_detector: ClockReturnDetector,
+    /// The status shows `ProducerPhase::Fencing` until the chain has this jump.
+    round_jump: Option<RoundJump>,
     /// When the validators are next asked for the queue's `awaited_height`.
     awaited_poll_time: Option<Duration>,
     last_commit_time: Duration,
@@ -120,6 +122,7 @@ impl<Reply> Producer<Reply> {
                 CutoffCollector::new(producer, now.elapsed, commit_times),
             ),
             return_detector: ClockReturnDetector::default(),
+            round_jump: None,
             committee,
             producer,
             light_client,
@@ -135,6 +138,21 @@ impl<Reply> Producer<Reply> {
         state
     }
 
+    /// For a restored network. Call it before any other input.
+    pub fn request_round_jump(&mut self, seed: u64) {
+        self.round_jump = RoundJump::new(seed, self.get_ledger());
+    }
+
+    /// Follows `update_lease`, which can reset the gate.
+    fn advance_round_jump(&mut self, queue: &mut impl QueueAccess<Reply>) {
+        let (closed_round, phase) = (self.get_ledger().get_clock_round(), self.stream.get_phase());
+        let Some(jump) = self.round_jump.as_mut().filter(|_| phase == ProducerPhase::Active) else { return };
+        match jump.poll_target_round(closed_round) {
+            Some(round) => queue.lock_queue().gate.close_round(round),
+            None => self.round_jump = None,
+        }
+    }
+
     /// Takes the batches that are due from `queue`, and returns all effects since the last call.
     pub fn poll_output(&mut self, now: Now, queue: &mut impl QueueAccess<Reply>) -> ProducerOutput<Reply> {
         let (ledger, phase) = (self.light_client.get_chain().get_ledger(), self.stream.get_phase());
@@ -148,6 +166,7 @@ impl<Reply> Producer<Reply> {
         let awaited_height = queue.lock_queue().awaited_height;
         self.fetch_awaited_commit(now, awaited_height);
         self.update_lease(now, queue);
+        self.advance_round_jump(queue);
         self.beacon.update_gate(
             now,
             self.light_client.get_chain().get_ledger(),
@@ -238,7 +257,10 @@ impl<Reply> Producer<Reply> {
     pub fn get_status(&self) -> ClientStatus {
         let (lease, lease_batch_count) = self.describe_lease();
         ClientStatus {
-            phase: self.stream.get_phase(),
+            phase: match self.stream.get_phase() {
+                ProducerPhase::Active if self.round_jump.is_some() => ProducerPhase::Fencing,
+                phase => phase,
+            },
             lease,
             lease_batch_count,
             committed_height: self.get_height(),

@@ -423,6 +423,7 @@ impl Rendezvous {
                     source,
                     &path,
                     settings,
+                    *has_seed,
                 )?
             }
             None => SpreadNetwork::generate_network(settings, *has_seed),

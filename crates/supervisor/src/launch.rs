@@ -142,7 +142,7 @@ async fn prepare_supervisor(
     let restore_summary = request
         .source
         .as_ref()
-        .map(|source| restore_network(source, data_dir, &request.scenario))
+        .map(|source| restore_network(source, data_dir, &request.scenario, request.has_seed))
         .transpose()?;
     let (stored_settings, mut history) = load_settings(data_dir, request)?;
     lock.record_owner(data_dir)?;

@@ -27,7 +27,7 @@ use wildgate_directory::role::Role;
 use wildgate_directory::working_directory::expand_working_directory;
 use wildgate_node::heap::{TUNABLES_VARIABLE, build_heap_tunables};
 use wildgate_node::node_process::{Channel, NODE_COMMAND, NodeEvent, NodeLaunch, send_descriptors};
-use wildgate_node::{NodeConfig, NodeReport, STATE_LOSS_COUNTER, run_at_low_priority};
+use wildgate_node::{NodeConfig, NodeReport, STATE_LOSS_COUNTER, ShareTenure, run_at_low_priority};
 use wildgate_scenario::fault::Disk;
 use wildgate_types::{Height, NodeKeys, Peer, Rank};
 
@@ -67,6 +67,10 @@ pub(crate) struct Directive {
     pub was_network_ready: bool,
     /// Set only for a gateway.
     pub is_launch_complete: bool,
+    /// Set only for a gateway.
+    pub round_jump_seed: Option<u64>,
+    /// Set only for an operator. When this changes, the process is restarted.
+    pub share_tenure: ShareTenure,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -246,7 +250,8 @@ impl NodeTask {
         if self.directive.is_graceful_stop && !is_new_crash {
             self.terminate_gateway().await;
         }
-        if is_new_crash || !self.directive.should_run {
+        if is_new_crash || !self.directive.should_run || previous.share_tenure != self.directive.share_tenure
+        {
             self.kill_process().await;
         }
         let (path, disk) = (self.config.data_dir.clone(), self.directive.disk);
@@ -421,6 +426,8 @@ impl NodeTask {
             is_first_start,
             was_network_ready: self.directive.was_network_ready,
             is_launch_complete: self.directive.is_launch_complete,
+            round_jump_seed: self.directive.round_jump_seed,
+            share_tenure: self.directive.share_tenure,
             addresses: address_book.clone(),
             keys: NodeKeys { pair_keys: pair_keys.derive_keys(identity), ..self.config.keys.clone() },
             ..self.config.clone()

@@ -12,7 +12,7 @@ use wildgate_control::state::ProcessState;
 use wildgate_directives::AddressBook;
 use wildgate_directory::data_dir::{remove_file, write_json_durably};
 use wildgate_directory::role::Role;
-use wildgate_node::{NodeConfig, get_unix_time_ms};
+use wildgate_node::{NodeConfig, ShareTenure, get_unix_time_ms};
 use wildgate_plan::effects::{NodeEffects, compute_effects};
 use wildgate_plan::{FaultPlan, Timestamp};
 use wildgate_scenario::fault::{Disk, FaultRecord};
@@ -147,6 +147,8 @@ impl Supervisor {
             data_dir: self.environment.data_dir.get_node_dir(identity),
             addresses: AddressBook::default(),
             tuning: self.tuning,
+            share_tenure: ShareTenure::default(),
+            round_jump_seed: None,
             is_first_start: false,
             min_vote,
             was_network_ready: false,
@@ -275,6 +277,13 @@ impl Supervisor {
             && *self.phase.borrow() < LifecyclePhase::Stopping;
         let mut history = state.build_history(&state.plan);
         history.was_ready |= state.plan.ready_clock_ms.is_some();
+        // A gateway is ready only after its jump.
+        history.round_jump_seed.take_if(|_| state.plan.ready_clock_ms.is_some());
+        let share_tenure =
+            state.replica.get_generation().zip(history.launch_id).map(|(generation, id)| ShareTenure {
+                id: id.wrapping_add(generation),
+                previous_id: history.previous_launch_id.map(|id| id.wrapping_add(generation)),
+            });
         // A validator that may have missed a receipt first queries a quorum. If all did, a launch would be quadratic.
         let may_be_late = self.has_other_machines()
             && (!state.replica.precedes_first_launch
@@ -291,6 +300,11 @@ impl Supervisor {
             next.should_run = may_start
                 && effects.crashes.is_empty()
                 && self.addresses.get_machine(identity, &plan.lasting) == settings.machine;
+            if role == Role::Operator {
+                next.should_run &= share_tenure.is_some();
+                next.share_tenure = share_tenure.unwrap_or_default();
+            }
+            next.round_jump_seed = history.round_jump_seed.filter(|_| role == Role::Gateway);
             if let Some(ownership) = &mut node.ownership {
                 ownership.restrict_directive(
                     &mut next,

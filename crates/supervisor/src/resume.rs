@@ -69,11 +69,28 @@ pub(crate) fn record_launch(
         && validator_count > 0
         && !history.started_nodes.is_empty()
         && history.is_copy(data_dir)?;
+    record_beacon_continuity(data_dir, settings, history)?;
     let marker = DirectoryMarker::create_marker(data_dir)?;
     (history.marker, history.lacks_clean_stop) = (Some(marker.clone()), true);
     history.empty_nodes.clear();
     history.write_to(data_dir)?;
     marker.remove_other_markers(data_dir)
+}
+
+/// A copy cannot know which rounds its original has published since, so its nodes must not rely on what they have stored.
+fn record_beacon_continuity(
+    data_dir: &DataDir,
+    settings: &Settings,
+    history: &mut MachineHistory,
+) -> Result<()> {
+    let may_be_copy = history.may_be_copy(data_dir)?;
+    history.previous_launch_id = history.launch_id.replace(rand::random()).filter(|_| !may_be_copy);
+    if history.marker.is_none() && settings.has_copy_seed {
+        history.round_jump_seed = Some(settings.scenario.get_seed());
+    } else if may_be_copy && (settings.copy_id != 0 || !history.started_nodes.is_empty()) {
+        history.round_jump_seed = Some(rand::random());
+    }
+    Ok(())
 }
 
 impl Supervisor {

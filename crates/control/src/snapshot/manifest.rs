@@ -177,14 +177,14 @@ impl SnapshotManifest {
         RetentionIndex::new(copy_id, self.list_prefix_heights().collect()).write_to(data_dir)
     }
 
-    /// The scenario of a network that is restored from `source` with `options`.
-    pub fn select_scenario(&self, options: &NetworkOptions, source: &Path) -> Result<Scenario> {
-        let scenario = options.derive_scenario(&self.scenario, source)?;
+    /// The scenario of a network that is restored from `source` with `options`, and whether they set its seed.
+    pub fn select_scenario(&self, options: &NetworkOptions, source: &Path) -> Result<(Scenario, bool)> {
+        let (scenario, has_seed) = options.derive_scenario(&self.scenario, source)?;
         // The stored faults are accepted as in a resume, because an earlier release may have had other limits.
         if scenario.list_faults() != self.scenario.list_faults() {
             FaultPlan::new(&scenario, self.create_lasting_state()).check_launch()?;
         }
-        Ok(scenario)
+        Ok((scenario, has_seed))
     }
 
     pub(super) fn create_lasting_state(&self) -> PersistentFaultState {

@@ -17,20 +17,11 @@ impl Operator {
     }
 
     pub(super) fn reserve_next_round(&mut self, unix_ms: u64) {
-        let round = self.get_clock_round(unix_ms + RESERVATION_LEAD_MS);
-        if round > self.last_round {
+        // A drift may end before its next round, so only a round that falls due by a correct clock is stored ahead.
+        let lead_ms = unix_ms + RESERVATION_LEAD_MS;
+        let round = self.get_clock_round(lead_ms).min(self.get_due_round(lead_ms));
+        if round > self.last_round.min(self.get_due_round(unix_ms)) {
             self.reserve_round(unix_ms, round);
-        }
-    }
-
-    /// A partial of a round that is neither due nor leaked shows that the clock of `sender` drifts ahead.
-    pub(super) fn detect_joint_drift(&mut self, now: Now, sender: OperatorIndex, round: Round) {
-        if round > self.get_due_round(now.unix_ms)
-            && !self.outbox.get_selected_rounds().is_leaked(round)
-            && !self.exchange.has_same_share(sender)
-            && let Some(log) = &mut self.log
-        {
-            log.record_drift(now.uptime, round);
         }
     }
 

@@ -50,6 +50,9 @@ impl Operator {
     }
 
     fn send_partial(&mut self, unix_ms: u64, requester: OperatorIndex, round: Round) {
+        if self.is_reached_alone(unix_ms, round) {
+            return;
+        }
         if let Some(stored) = self.reserve_round(unix_ms, round) {
             let partial = self.exchange.answer_request(unix_ms, requester, stored);
             self.messages.extend(partial.map(|message| (Peer::Operator(requester), message)));
@@ -70,7 +73,7 @@ impl Operator {
         if self.faults.stall.is_some() || !self.may_sign_round(unix_ms, round) {
             return;
         }
-        self.detect_joint_drift(now, sender, round);
+        self.record_other_clock(now, sender, round);
         match self.exchange.add_partial(unix_ms, sender, round, signature) {
             PartialOutcome::Unneeded => {}
             PartialOutcome::Invalid => self.increment_counter("invalid_partials"),
@@ -91,6 +94,7 @@ impl Operator {
             }
         }
         self.exchange.repeat_requests(&mut self.messages);
+        self.announce_drift(unix_ms);
     }
 
     pub(super) fn list_subscribers(&self) -> Vec<Recipient> {
@@ -134,13 +138,20 @@ impl Operator {
         self.outbox.add_deliveries(round, others);
     }
 
-    fn deliver_round(&mut self, unix_ms: u64, round: Round, recipients: impl IntoIterator<Item = Recipient>) {
+    pub(super) fn deliver_round(
+        &mut self,
+        unix_ms: u64,
+        round: Round,
+        recipients: impl IntoIterator<Item = Recipient>,
+    ) {
         // The clock may have stepped back since the round was queued.
         if !self.may_sign_round(unix_ms, round) {
             return;
         }
         if self.exchange.get_signature(round).is_some() {
             self.outbox.add_deliveries(round, recipients);
+        } else if self.is_reached_alone(unix_ms, round) {
+            self.defer_early_round(round, recipients);
         } else if let Some(stored) = self.reserve_round(unix_ms, round) {
             self.exchange.start_round(stored, recipients, &mut self.messages);
         } else {

@@ -47,7 +47,7 @@ pub fn build_time(unix_ms: u64) -> Now {
 
 fn create_operator(committee: &Arc<Committee>, index: usize, keys: &NodeKeys, unix_ms: u64) -> Operator {
     let (index, signer) = (OperatorIndex(index as u8), Box::new(OperatorKeys::new(keys).unwrap()));
-    let log_content = LogContent { boot_time_us: None, entries: vec![LogEntry::Complete] };
+    let log_content = LogContent { entries: vec![LogEntry::Complete], ..LogContent::default() };
     Operator::new(committee.clone(), index, signer, build_time(unix_ms), log_content)
 }
 

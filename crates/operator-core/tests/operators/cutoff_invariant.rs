@@ -3,7 +3,7 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use wildgate_directives::BeaconFaults;
-use wildgate_operator_core::LogEntry;
+use wildgate_operator_core::{LogContent, LogEntry};
 use wildgate_types::{ProducerId, Round};
 
 use crate::draw_network::{ALL_OPERATORS, DrawNetwork, Failure, PERIOD_MS, SavedDraw};
@@ -16,6 +16,10 @@ enum Action {
     SaveDraws,
     RequestRound,
     StopOperators(Failure),
+    /// Keeps a copy of one operator's file.
+    BackUpOperator,
+    /// That operator returns to the copy, as a replaced machine or a snapshot does.
+    RestoreOperator,
     PauseOperators,
     ResumeOperators,
     FailDisks,
@@ -61,6 +65,7 @@ struct RandomRun {
     network: DrawNetwork,
     /// Each with the time from its commit to the true due time of its round, and whether its producer was running.
     draws: Vec<(SavedDraw, i64, bool)>,
+    backup: Option<(usize, LogContent)>,
 }
 
 impl RandomRun {
@@ -92,8 +97,16 @@ impl RandomRun {
             RequestRound => network.request_round(indexes[0], rounds[0]),
             // The invariant allows for one lost file at a time.
             StopOperators(Failure::Wipe) => {
-                if network.operators.iter().all(|node| node.file.entries.contains(&LogEntry::Complete)) {
+                if has_trusted_files(network) {
                     network.stop_operators(&indexes[..1], Failure::Wipe);
+                }
+            }
+            BackUpOperator => self.backup = Some((indexes[0], network.operators[indexes[0]].file.clone())),
+            RestoreOperator => {
+                if let Some((index, file)) = self.backup.clone().filter(|_| has_trusted_files(network)) {
+                    network.stop_operators(&[index], Failure::Wipe);
+                    network.operators[index].file =
+                        LogContent { boot_time_us: None, may_be_stale: true, ..file };
                 }
             }
             StopOperators(failure) => network.stop_operators(&indexes, failure),
@@ -136,6 +149,13 @@ impl RandomRun {
     }
 }
 
+fn has_trusted_files(network: &DrawNetwork) -> bool {
+    network
+        .operators
+        .iter()
+        .all(|node| node.file.entries.contains(&LogEntry::Complete) && !node.file.may_be_stale)
+}
+
 fn resume_operators(network: &mut DrawNetwork, indexes: &[usize]) {
     network.pause_operators(indexes, false);
     network.start_operators(indexes);
@@ -163,7 +183,7 @@ fn run_seeds(action_groups: &[&[Action]], prepare_network: impl Fn(&mut DrawNetw
     let multiplier = std::env::var("WILDGATE_SEED_MULTIPLIER").map_or(1, |text| text.parse().unwrap());
     let mut counts = DrawCounts::default();
     for seed in 0..500 * multiplier {
-        let mut run = RandomRun { network: DrawNetwork::new(seed), draws: Vec::new() };
+        let mut run = RandomRun { network: DrawNetwork::new(seed), draws: Vec::new(), backup: None };
         prepare_network(&mut run.network);
         // Each run omits some faults, so that others occur more often.
         let mut actions = action_groups.concat();
@@ -215,6 +235,13 @@ fn a_draw_on_a_known_value_is_late_under_all_faults_and_takeovers_of_the_lease()
         &[OUTAGE_ACTIONS, LOSS_ACTIONS, EARLY_ROUND_ACTIONS, &[TakeLease, TakeLease, FailHolder]],
         |_| {},
     );
+}
+
+#[test]
+fn a_draw_on_a_known_value_is_late_although_an_operator_returns_to_an_old_file() {
+    let restore_actions = &[BackUpOperator, RestoreOperator, RestoreOperator];
+    let counts = run_seeds(&[OUTAGE_ACTIONS, LOSS_ACTIONS, EARLY_ROUND_ACTIONS, restore_actions], |_| {});
+    assert!(counts.known_early > 100, "the runs have too few early rounds: {counts:?}");
 }
 
 #[test]

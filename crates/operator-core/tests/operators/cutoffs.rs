@@ -7,7 +7,7 @@ use wildgate_types::limits::MAX_CUTOFF_QUERY_COUNT;
 use wildgate_types::{ByteArray, ProducerId, Round};
 
 use crate::draw_network::{ALL_OPERATORS, DrawNetwork, Failure, PERIOD_MS};
-use crate::faults::build_drift;
+use crate::faults::{build_drift, build_stall};
 
 const FAILURES: [Failure; 3] = [Failure::Crash, Failure::PowerLoss, Failure::Wipe];
 const TIMEOUT_MS: u64 = LOWER_ANSWER_TIMEOUT.as_millis() as u64;
@@ -183,10 +183,10 @@ fn a_leak_that_overtakes_the_query_exempts_the_selected_draw() {
 }
 
 #[test]
-fn one_drifting_operator_flags_a_draw_only_if_another_is_unreachable_for_the_timeout() {
+fn one_operator_whose_wall_clock_is_ahead_flags_a_draw_only_if_another_is_unreachable_for_the_timeout() {
     for (pause_ms, expected) in [(TIMEOUT_MS - 500, false), (TIMEOUT_MS + 500, true)] {
         let mut network = DrawNetwork::new(1);
-        network.set_faults(&[0], &build_drift(-30_000, 0.0));
+        network.operators[0].machine.clock_offset_ms = 30_000;
         network.run_for(100);
         network.pause_operators(&[1], true);
         let draw = network.save_draw(12);
@@ -194,6 +194,82 @@ fn one_drifting_operator_flags_a_draw_only_if_another_is_unreachable_for_the_tim
         network.pause_operators(&[1], false);
         network.wait_for_cutoffs();
         assert_eq!(network.is_late(draw), expected, "pause_ms is {pause_ms}");
+    }
+}
+
+#[test]
+fn the_drift_of_one_operator_flags_no_draw_although_another_is_unreachable_or_has_lost_its_file() {
+    for is_wiped in [false, true] {
+        let mut network = DrawNetwork::new(1);
+        network.set_faults(&[0], &build_drift(-30_000, 0.0));
+        network.run_for(100);
+        if is_wiped {
+            restart_operators(&mut network, &[1], Failure::Wipe);
+            network.run_for(2_000);
+        } else {
+            network.pause_operators(&[1], true);
+        }
+        let draw = network.save_draw(12);
+        network.wait_for_cutoffs();
+        assert!(!network.is_late(draw), "is_wiped is {is_wiped}");
+    }
+}
+
+#[test]
+fn a_drift_that_ends_just_before_a_round_does_not_flag_it() {
+    let mut network = DrawNetwork::new(1);
+    network.set_faults(&[0, 1], &build_drift(-30_000, 0.0));
+    network.run_for(2_000 - RESERVATION_LEAD_MS / 2);
+    network.set_faults(&[0, 1], &BeaconFaults::default());
+    network.run_for(100);
+    let draws = [network.save_draw(12), network.save_draw(13)];
+    network.wait_for_cutoffs();
+    assert_eq!(draws.map(|draw| (draw.was_known, network.is_late(draw))), [(true, true), (false, false)]);
+}
+
+#[test]
+fn a_joint_drift_flags_a_draw_right_after_a_stall_or_a_larger_drift() {
+    let drift = build_drift(-600_000, 0.0);
+    let stall = BeaconFaults { stall: build_stall(false).stall, ..drift.clone() };
+    for (first_faults, second_faults) in
+        [(&drift, &stall), (&drift, &build_drift(-900_000, 0.0)), (&BeaconFaults::default(), &stall)]
+    {
+        let mut network = DrawNetwork::new(1);
+        for faults in [first_faults, second_faults, &drift] {
+            network.set_faults(&[0, 1], faults);
+            network.run_for(100);
+        }
+        let draw = network.save_draw(50);
+        network.wait_for_cutoffs();
+        assert!(network.is_late(draw), "the faults were {first_faults:?} and {second_faults:?}");
+    }
+}
+
+#[test]
+fn a_restore_of_all_operators_keeps_the_flag_of_a_draw_without_a_cutoff() {
+    let mut network = DrawNetwork::new(1);
+    network.producers[0].is_censored = true;
+    let draw = network.save_draw(4);
+    network.run_past_round(5);
+    network.stop_producer(0, Failure::Wipe);
+    network.stop_operators(&ALL_OPERATORS, Failure::PowerLoss);
+    network.operators.iter_mut().for_each(|node| node.file.may_be_stale = true);
+    network.start_operators(&ALL_OPERATORS);
+    network.start_producer(0);
+    network.wait_for_cutoffs();
+    assert!(!network.is_late(draw));
+}
+
+#[test]
+fn an_early_round_between_the_rounds_of_a_large_batch_flags_only_the_draws_up_to_a_named_one() {
+    for (step, early_rounds, late_count) in [(1, &[200][..], 0), (2, &[21, 55, 97], 0), (2, &[24, 55, 97], 3)]
+    {
+        let mut network = DrawNetwork::new(1);
+        early_rounds.iter().for_each(|&round| publish_early_round(&mut network, round));
+        let draws = network.save_draws(0, &Vec::from_iter((20..100).step_by(step).chain([300])));
+        network.wait_for_cutoffs();
+        let expected = Vec::from_iter((0..draws.len()).map(|index| index < late_count));
+        assert_eq!(Vec::from_iter(draws.into_iter().map(|draw| network.is_late(draw))), expected);
     }
 }
 

@@ -130,7 +130,7 @@ impl OperatorNode {
         self.write_count += 1;
         match write {
             LogWrite::Replace { boot_time_us, entries } => {
-                self.file = LogContent { boot_time_us: Some(boot_time_us), entries }
+                self.file = LogContent { boot_time_us: Some(boot_time_us), entries, may_be_stale: false }
             }
             LogWrite::Append(entries) => self.file.entries.extend(entries),
         }

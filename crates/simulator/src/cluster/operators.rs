@@ -50,7 +50,7 @@ impl Cluster {
         for index in (0..OPERATOR_COUNT as u8).map(OperatorIndex) {
             let signer =
                 CheapOperatorSigner { seed: self.config.seed, index, operations: self.operations.clone() };
-            let log_content = LogContent { boot_time_us: None, entries: vec![LogEntry::Complete] };
+            let log_content = LogContent { entries: vec![LogEntry::Complete], ..LogContent::default() };
             let now = self.read_operator_clock();
             self.operators.push(Operator::new(
                 self.committee.clone(),

@@ -76,6 +76,15 @@ impl Replica {
         })
     }
 
+    /// Increases whenever another directory may have run as this machine. `None` until the others have admitted this one.
+    pub fn get_generation(&self) -> Option<u64> {
+        if self.file.is_none() {
+            Some(0)
+        } else {
+            self.acceptor.get_voter().generation.filter(|_| self.is_voter)
+        }
+    }
+
     /// No node runs before that.
     pub fn has_plan(&self) -> bool {
         self.installed_version != Version::default()
