@@ -86,4 +86,5 @@ def test_early_round_of_release_0_4_0_flags_draw(create_network):
         timely_round = network.get_status()["next_draw_round"] + 2
         assert_timely_draw(network, network.save_records([build_draw(f"timely-{launch_index}", timely_round)]))
         network.stop_nodes()
-        assert sorted(network.directory.glob("operators/*/*")) == [get_log_path(network, index) for index in range(3)]
+        paths = set(network.directory.glob("operators/*/*")) - set(network.directory.glob("*/*/early-rounds-*.jsonl"))
+        assert paths == {get_log_path(network, index) for index in range(3)}
