@@ -164,6 +164,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [history-check](history-check.md): Checking a recorded history with independent code
 - [audit-and-export-format](audit-and-export-format.md): What an export is, and what the audit reads
 - [export-checkpoints](export-checkpoints.md): Proving the checkpoint of an export
+- [stored-votes](stored-votes.md): An audit after a power loss during a commit
 - [bench-design](bench-design.md): How `bench` generates and checks load
 - [fuzzing-and-review](fuzzing-and-review.md): Fuzzing the decoders, and what reading found instead
 - [test-queue](test-queue.md): One queue for all tests, with weights, seeds and kept failures

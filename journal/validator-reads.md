@@ -29,6 +29,10 @@ A batch is undecodable if its shards are not one codeword or any record is malfo
 it. A validator now leaves that verdict to the gateway, which stores only what it has sealed or checked in full, and it asks no embedded client. So readers can disagree only if a
 writer encodes wrongly and a gateway also serves that batch. The guarantees already assume the first away, and the records shown would still have valid proofs.
 
+No cheaper check closes that. A validator has one shard, and a wrong code word can differ in any other one, so only encoding all of them shows it. That is the path
+above, at 0.57 cores and 130 MiB for these readers, and it rules out excerpts. No program of Wildgate reaches the case either: an embedded client's batch is checked in full by the gateway that
+serves it. It takes a replaced gateway that holds a writer's key, which the guarantees exclude. So it is a limit, and not a bug.
+
 ## Result
 
 Excerpts and the shorter check were measured together, on a shared machine: from 2.78 to 2.21 cores and from 454 to 322 MiB. The validators' reading threads fell

@@ -29,6 +29,7 @@ mod remote_logs;
 mod repeated_keys;
 mod report;
 mod snapshot;
+mod stored_votes;
 
 pub use export_audit::audit_export;
 pub use network_audit::{audit_data_dir, audit_run, export_log};

@@ -28,6 +28,7 @@ use crate::confirmations::read_history;
 use crate::network_logs::{Head, NetworkLogs};
 use crate::receipt_height::{PROOF_TIMEOUT, fetch_gateway_heights};
 use crate::report::AuditError;
+use crate::stored_votes::aggregate_stored_votes;
 
 const REOPEN_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -125,11 +126,30 @@ impl LocalLogs {
                     .then(|| logs.find_unproven_commit(descriptor, &history, gateways.is_complete));
                 gateways.max_height.max(stored_height).max(voted_height.flatten().unwrap_or_default())
             });
+            // A running network soon has a proof of its own.
+            if logs.longest.get_height() < logs.receipt_height && !is_running(data_dir)? {
+                logs.apply_stored_votes();
+            }
             if logs.longest.get_height() >= logs.receipt_height || is_last_attempt {
                 return Ok(logs);
             }
             notes.truncate(note_count);
             std::thread::sleep(REOPEN_INTERVAL);
+        }
+    }
+
+    /// Extends the chain to a commit for which a quorum has voted, and whose proof no log has.
+    fn apply_stored_votes(&mut self) {
+        let logs = Vec::from_iter(self.logs.iter().filter_map(|log| match log.owner {
+            Peer::Validator(index) => Some((index, &log.reader)),
+            _ => None,
+        }));
+        if let Some(proof) = aggregate_stored_votes(&self.committee, &logs)
+            && proof.get_committed_height() > self.longest.get_height()
+            && let Some((_, log)) =
+                logs.iter().find(|(_, log)| log.list_uncommitted_blocks().contains(&proof.child))
+        {
+            self.longest = LogChain::with_proof(LogReader::clone(log), proof);
         }
     }
 

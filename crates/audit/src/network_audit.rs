@@ -1,12 +1,14 @@
 //! Audits the network of a data directory, and optionally writes its export on the way.
 
 use std::borrow::Cow;
+use std::fs::File;
 use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use wildgate_control::lock::is_running;
+use wildgate_control::open_file::OpenFile;
 use wildgate_control::retention::RetentionIndex;
 use wildgate_control::{ConfirmedBlock, DataDir, NetworkDescriptor};
 use wildgate_types::counts::{format_batch_count, format_count};
@@ -84,6 +86,7 @@ fn audit_network(
     read_logs: Option<ReadLogs>,
 ) -> anyhow::Result<AuditReport> {
     let descriptor = NetworkDescriptor::read_from(data_dir)?;
+    let directory = OpenFile::new(File::open(data_dir)?, data_dir)?;
     let data_dir = DataDir::new(data_dir)?;
     let _retention_lock = RetentionIndex::block_changes(&data_dir)?;
     let (genesis, index) = (data_dir.read_genesis()?, RetentionIndex::read_from(&data_dir)?);
@@ -97,7 +100,7 @@ fn audit_network(
     confirmations.extend(confirmed);
     let machines = fetch_confirmations(&descriptor)?;
     let remote_blocks = machines.iter().flatten().copied();
-    AuditReport::collect_verdicts(&PROMISES, |report| {
+    let result = AuditReport::collect_verdicts(&PROMISES, |report| {
         report.network_id = network_id;
         let committee = verify_genesis(genesis)?;
         let hostile = list_hostile_validators(&descriptor, &mut report.notes);
@@ -195,7 +198,14 @@ fn audit_network(
             })?;
         }
         Ok(())
-    })
+    });
+    // Sealed files are opened by their paths, so they would seem to be lost.
+    ensure!(
+        directory.is_at_path()?,
+        "{} was renamed or removed during the audit; repeat the command with its present path",
+        directory.get_path().display()
+    );
+    result
 }
 
 /// Verifies the blocks after `prefix` that `proof` commits.

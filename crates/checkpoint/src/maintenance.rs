@@ -129,7 +129,9 @@ impl Maintenance {
             } else if Instant::now() >= scrub_time {
                 let indexes = scrub_index..scrub_index + scrubbed_count;
                 (scrub_time, scrub_index) = (Instant::now() + scrub_interval, indexes.end);
-                results.push(scrub_segments(&*log, reader, indexes).await);
+                results.push(
+                    scrub_segments(&*log, reader, indexes, self.limits.committee.clone(), self.owner).await,
+                );
             }
             for error in results.into_iter().filter_map(Result::err) {
                 tracing::warn!("{error:#}");
@@ -189,6 +191,8 @@ async fn scrub_segments(
     log: &impl MaintainedLog,
     reader: LogReader,
     indexes: Range<usize>,
+    committee: Arc<Committee>,
+    owner: Peer,
 ) -> anyhow::Result<()> {
     let segments = reader.list_segments();
     if segments.is_empty() {
@@ -196,7 +200,10 @@ async fn scrub_segments(
     }
     let has_missing_data = run_in_background(move || {
         for index in indexes.take(segments.len()) {
-            if let Err(error) = reader.scrub_segment(segments[index % segments.len()].first_height) {
+            let height = segments[index % segments.len()].first_height;
+            if let Err(error) =
+                reader.scrub_segment(height).and_then(|()| reader.scrub_owner(height, &committee, owner))
+            {
                 tracing::warn!("{error}");
             }
         }

@@ -48,8 +48,9 @@ impl TargetArguments {
             return NetworkDescriptor::read_running(self.data_dir.get_path());
         };
         let token = read_token_variable(CONTROL_TOKEN_VARIABLE)?;
-        let token =
-            token.with_context(|| format!("set {CONTROL_TOKEN_VARIABLE} to the control token of {url}"))?;
+        let token = token.with_context(|| {
+            format!("set {CONTROL_TOKEN_VARIABLE} to the control token of the network at the control URL")
+        })?;
         Ok(ControlClient::connect(&url, &token).await?.1)
     }
 

@@ -13,6 +13,7 @@ mod init_process;
 mod job_control;
 mod json_lines;
 mod output;
+mod output_path;
 mod repeat_command;
 mod run_checks;
 mod run_report;

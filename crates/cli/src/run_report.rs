@@ -11,6 +11,7 @@ use wildgate_control::timeline::{Outage, OutageCause, Sample};
 use wildgate_control::{DataDir, LaunchedNetwork, NetworkSnapshot, NetworkState, NodeState, Role, Timeline};
 use wildgate_directory::data_dir::{remove_empty_directory, remove_file, replace_contents};
 use wildgate_findings::{FindingList, FindingName};
+use wildgate_report::create_report_directory;
 use wildgate_report::{
     Check, CheckKind, FailedTest, FailureLevel, Interruption, RunInput, RunReport, Verdict,
 };
@@ -67,7 +68,7 @@ fn describe_unusable_directory(directory: &Path) -> String {
 
 /// Returns `directory`, which the command may have removed. Any file in it now belongs to the command.
 pub fn recreate_report_directory(directory: &Path) -> Result<&Path> {
-    std::fs::create_dir_all(directory).with_context(|| describe_unusable_directory(directory))?;
+    create_report_directory(directory).with_context(|| describe_unusable_directory(directory))?;
     Ok(directory)
 }
 
@@ -129,7 +130,7 @@ fn list_promise_checks(audit: &Result<AuditReport>) -> Vec<Check> {
 /// Returns the path of the copy, relative to `report_directory`.
 fn copy_log(log_path: &Path, report_directory: &Path) -> Option<String> {
     let relative_path = format!("{LOG_DIRECTORY_NAME}/{}", log_path.file_name()?.display());
-    std::fs::create_dir_all(report_directory.join(LOG_DIRECTORY_NAME)).ok()?;
+    create_report_directory(&report_directory.join(LOG_DIRECTORY_NAME)).ok()?;
     std::fs::copy(log_path, report_directory.join(&relative_path)).ok().map(|_| relative_path)
 }
 

@@ -159,7 +159,7 @@ impl Safety {
     /// `lock_rank` is at least as high as any lock that was lost.
     fn finish_recovery(&mut self, bound: View, lock_rank: Rank, effects: &mut Effects) {
         self.state.recovery = Recovery::Intact;
-        self.state.last_voted = Rank { view: bound, step: u32::MAX };
+        self.raise_last_voted(Rank { view: bound, step: u32::MAX });
         self.raise_lock(lock_rank);
         self.persist_state(effects);
         // Otherwise a power loss could return this validator to abstention after another one has lost its
@@ -185,8 +185,9 @@ impl Safety {
         effects: &mut Effects,
     ) -> Result<Volatile<Vote>, VoteRefusal> {
         self.record_vote(data, parent_rank)?;
-        self.persist_state(effects);
         let signature = self.signer.sign_with_hint(&data.hash_message(&self.committee), signing_hint);
+        self.modify_state().vote_signature = Some(signature);
+        self.persist_state(effects);
         Ok(Volatile::new(Vote { data, signature }))
     }
 
@@ -200,9 +201,14 @@ impl Safety {
         if self.deferred.is_empty() {
             self.raise_lock(parent_rank);
         }
-        self.modify_state().last_voted = data.rank;
+        self.raise_last_voted(data.rank);
         self.last_vote = Some(data);
         Ok(())
+    }
+
+    fn raise_last_voted(&mut self, rank: Rank) {
+        let state = self.modify_state();
+        (state.last_voted, state.vote_signature) = (rank, None);
     }
 
     fn check_recovery(&self) -> Result<(), VoteRefusal> {

@@ -114,9 +114,9 @@ impl ControlClient {
 
     /// Reaches a network without its directory.
     pub async fn connect(control_url: &str, token: &str) -> Result<(Self, NetworkDescriptor)> {
+        // No message may repeat it: the dashboard's URL has the token.
         let url = reqwest::Url::parse(control_url).ok().filter(|url| url.scheme() == "http");
-        let url =
-            url.with_context(|| format!("the control URL is {control_url:?}; expected http://HOST:PORT"))?;
+        let url = url.context("the control URL is invalid; expected http://HOST:PORT")?;
         let urls = vec![url.origin().ascii_serialization()];
         let client = Self { http: create_http_client()?, urls, token: token.to_owned(), instance_id: None };
         let descriptor = client.request_json(Method::GET, "/v1/descriptor", None).await?;

@@ -17,7 +17,7 @@ use crate::directory_marker::DirectoryMarker;
 
 /// A supervisor stores this version before it starts a node. Earlier releases read only lower ones, and so refuse the
 /// directory before they can misread or truncate a node's files. Raise it with every change of what nodes store.
-const HISTORY_FORMAT_VERSION: u32 = 3;
+const HISTORY_FORMAT_VERSION: u32 = 4;
 
 /// Returns the `confirmed_blocks` of the machine that is asked, and the blocks in its gateways' `receipt.bin`.
 pub const CONFIRMATIONS_PATH: &str = "/v1/machine/confirmations";

@@ -349,27 +349,33 @@ async fn read_launch_result(
     data_dir: &DataDir,
     print_notice: Option<fn(String)>,
 ) -> Result<LaunchResponse> {
-    let mut line = output.lines().next_line().await?;
-    while let Some(Ok(notice)) = line.as_deref().map(serde_json::from_str::<String>) {
-        print_notice.inspect(|print_notice| print_notice(notice));
-        line = output.lines().next_line().await?;
-    }
-    let Some(line) = line else {
-        // The supervisor writes here only until it has opened its log.
-        let (mut errors, mut text) =
-            (supervisor.stderr.take().context("the supervisor has no standard error")?, String::new());
-        errors.read_to_string(&mut text).await?;
-        ensure!(
-            text.is_empty(),
-            "the supervisor could not start: {}",
-            text.trim().trim_start_matches("error: ")
-        );
-        wait_for_supervisor(supervisor, data_dir).await?;
-        bail!("the network was stopped before it was ready");
+    // The supervisor writes here only until it has opened its log. It would block if nothing read the pipe meanwhile.
+    let errors = supervisor.stderr.as_mut().context("the supervisor has no standard error")?;
+    let mut error_bytes = Vec::new();
+    let read_result_line = async {
+        let mut line = output.lines().next_line().await?;
+        while let Some(Ok(notice)) = line.as_deref().map(serde_json::from_str::<String>) {
+            print_notice.inspect(|print_notice| print_notice(notice));
+            line = output.lines().next_line().await?;
+        }
+        anyhow::Ok(line)
     };
-    let result: LaunchResult = serde_json::from_str(&line)?;
-    if result.is_err() {
-        supervisor.wait().await?;
+    let mut read_result_line = std::pin::pin!(read_result_line);
+    let line = tokio::select! {
+        line = &mut read_result_line => line?,
+        result = errors.read_to_end(&mut error_bytes) => result.map(|_| read_result_line)?.await?,
+    };
+    let result = line.map(|line| serde_json::from_str::<LaunchResult>(&line)).transpose()?;
+    if let Some(Ok(response)) = result {
+        return Ok(response);
     }
-    result.map_err(|message| anyhow!(message))
+    errors.read_to_end(&mut error_bytes).await?;
+    if let Some(Err(message)) = result {
+        supervisor.wait().await?;
+        bail!(message);
+    }
+    let text = String::from_utf8_lossy(&error_bytes);
+    ensure!(text.is_empty(), "the supervisor could not start: {}", text.trim().trim_start_matches("error: "));
+    wait_for_supervisor(supervisor, data_dir).await?;
+    bail!("the network was stopped before it was ready")
 }

@@ -22,7 +22,7 @@ mod lease;
 pub mod lock;
 mod machine_dir;
 mod network_options;
-mod open_file;
+pub mod open_file;
 pub mod placement;
 pub mod rendezvous;
 pub mod retention;

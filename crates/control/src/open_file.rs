@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use wildgate_directory::data_dir::ignore_not_found;
 
-pub(crate) struct OpenFile {
+pub struct OpenFile {
     /// While it is open, no other file gets its inode number.
     file: File,
     path: PathBuf,

@@ -28,14 +28,21 @@ const REMOVAL_RETRY_DELAY: Duration = Duration::from_millis(2);
 /// Removed on drop. The launcher and the supervisor each hold one, because either may be killed.
 pub struct TemporaryDataDir(OpenFile);
 
+/// A directory in `TMPDIR` that no other user can enter, under any umask.
+pub fn create_private_directory(prefix: &str) -> io::Result<tempfile::TempDir> {
+    tempfile::Builder::new()
+        .prefix(prefix)
+        .permissions(Permissions::from_mode(PRIVATE_DIRECTORY_MODE))
+        .tempdir()
+}
+
 fn format_name_suffix(directory: &Path) -> io::Result<String> {
     Ok(format!("-{}-{}", compute_lock_domain(directory)?, fs::metadata(directory)?.ino()))
 }
 
 impl TemporaryDataDir {
     pub(crate) fn create_directory() -> Result<Self> {
-        let permissions = Permissions::from_mode(PRIVATE_DIRECTORY_MODE);
-        let mut initial = tempfile::Builder::new().prefix(NAME_PREFIX).permissions(permissions).tempdir()?;
+        let mut initial = create_private_directory(NAME_PREFIX)?;
         let lock = File::open(&initial)?;
         lock.lock().context("cannot lock a temporary directory")?;
         // With this file, no process needs to test the lock on the directory to find a supervisor.

@@ -19,6 +19,8 @@ pub const FORMAT_VERSION: u32 = 1;
 pub const OWNER_FILE_NAME: &str = "owner.json";
 /// In a gateway's directory.
 pub const CLOCK_FILE_NAME: &str = "clocks.bin";
+pub const JOIN_FILE_NAME: &str = "join.json";
+pub const JOIN_LOCK_FILE_NAME: &str = "join.lock";
 /// `mkfs` creates it at the root of a volume, where only root can read it.
 const LOST_AND_FOUND_NAME: &str = "lost+found";
 const MARKER_EXTENSION: &str = "wildgate-marker";
@@ -106,6 +108,11 @@ impl DataDir {
     /// The two copies of a machine's part in the replication of the fault plan.
     pub fn get_plan_paths(&self) -> [PathBuf; 2] {
         ["plan-0.bin", "plan-1.bin"].map(|name| self.0.join(name))
+    }
+
+    /// The state and the lock of `wildgate join`. They outlast a network's files, and so are no network paths.
+    pub fn get_join_paths(&self) -> [PathBuf; 2] {
+        [JOIN_FILE_NAME, JOIN_LOCK_FILE_NAME].map(|name| self.0.join(name))
     }
 
     pub fn get_history_path(&self) -> PathBuf {

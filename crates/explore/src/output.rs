@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use itertools::Itertools;
+use wildgate_report::create_report_directory;
 use wildgate_report::{ExploredFailure, FAILURES_FILE_NAME};
 
 use crate::run_result::{OUTPUT_FILE_NAME, RUN_LOG_NAME};
@@ -14,7 +15,7 @@ const RUN_FILE_NAMES: [&str; 5] =
     [OUTPUT_FILE_NAME, RUN_LOG_NAME, "report.html", "report.json", "trace.jsonl"];
 
 pub fn create_directory(directory: &Path) -> Result<()> {
-    std::fs::create_dir_all(directory)
+    create_report_directory(directory)
         .with_context(|| format!("cannot use --report-dir {}", directory.display()))
 }
 
@@ -81,7 +82,7 @@ fn write_failure(
     let comments = [&failure.message, &failure.describe_replays(), &failure.repeat_command]
         .map(|text| format!("# {}\n", text.replace(char::is_control, " ")));
     std::fs::write(scenario_path, comments.concat() + &result.schedule.format_scenario(&runner.scenario)?)?;
-    std::fs::create_dir_all(directory.join(name))?;
+    create_report_directory(&directory.join(name))?;
     for file_name in RUN_FILE_NAMES {
         std::fs::copy(result.directory.path().join(file_name), directory.join(name).join(file_name))?;
     }

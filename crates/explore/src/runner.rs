@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
-use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
+use wildgate_control::temporary_dir::create_private_directory;
 use wildgate_scenario::Scenario;
 use wildgate_types::BeaconMode;
 
@@ -88,7 +88,7 @@ impl Runner {
             return Ok(None);
         };
         let directory =
-            TempDir::with_prefix("wildgate-explore-").context("cannot create a temporary directory")?;
+            create_private_directory("wildgate-explore-").context("cannot create a temporary directory")?;
         let scenario_text = schedule.format_scenario(&self.scenario)?;
         let command = self.command.build_run_command(&scenario_text, options.test, directory.path())?;
         let added_time = self.estimate_max_added_time(schedule);

@@ -162,6 +162,8 @@ fn report_failure(mut socket: &UnixStream, create_event: fn(String) -> NodeEvent
 pub async fn run_node(run_role: impl AsyncFnOnce(NodeContext) -> Result<()>) -> Result<()> {
     // First, because a change of the user id clears the parent death signal.
     wildgate_directory::ownership::restore_network_owner()?;
+    // A node's directory may be a mount point or a copy that other users can enter.
+    rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
     // This also kills a paused node. If the supervisor died earlier, the socket is already closed.
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))
         .context("prctl(PR_SET_PDEATHSIG) failed")?;

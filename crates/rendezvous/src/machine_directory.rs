@@ -13,15 +13,12 @@ use wildgate_control::history::MachineHistory;
 use wildgate_control::lock::wait_for_killed_processes;
 use wildgate_control::settings::Settings;
 use wildgate_directory::data_dir::{
-    DataDir, FORMAT_VERSION, PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directories, is_present,
-    list_directory, read_versioned_json, remove_directory, remove_empty_directory, remove_file,
-    write_json_durably,
+    DataDir, FORMAT_VERSION, JOIN_FILE_NAME, JOIN_LOCK_FILE_NAME, PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE,
+    create_directories, is_present, list_directory, read_versioned_json, remove_directory,
+    remove_empty_directory, remove_file, write_json_durably,
 };
 
 use crate::share::Share;
-
-const JOIN_FILE_NAME: &str = "join.json";
-const LOCK_FILE_NAME: &str = "join.lock";
 
 /// It precedes every other file of its network, and is removed after them.
 #[derive(Serialize, Deserialize)]
@@ -60,7 +57,11 @@ impl MachineDirectory {
         let data_dir = DataDir::new(path)?;
         let open_lock = || {
             data_dir.create_directory()?;
-            File::options().create(true).append(true).mode(PRIVATE_FILE_MODE).open(path.join(LOCK_FILE_NAME))
+            File::options()
+                .create(true)
+                .append(true)
+                .mode(PRIVATE_FILE_MODE)
+                .open(path.join(JOIN_LOCK_FILE_NAME))
         };
         let lock =
             open_lock().with_context(|| format!("cannot use {} as the data directory", path.display()))?;
@@ -184,6 +185,6 @@ impl MachineDirectory {
 impl Drop for MachineDirectory {
     fn drop(&mut self) {
         // A lock file that remains is reused.
-        let _ = remove_file(&self.data_dir.get_path().join(LOCK_FILE_NAME));
+        let _ = remove_file(&self.data_dir.get_path().join(JOIN_LOCK_FILE_NAME));
     }
 }

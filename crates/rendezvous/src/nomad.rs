@@ -23,7 +23,7 @@ const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
 
 pub(crate) struct NomadJob {
     http: reqwest::Client,
-    /// `NOMAD_ADDR`
+    /// `NOMAD_ADDR`. It may have a password, so a message may name only its origin.
     url: Url,
     id: String,
     join_token: String,
@@ -39,8 +39,18 @@ impl NomadJob {
     pub fn new(join_token: String) -> Result<Self> {
         let address = read_variable("NOMAD_ADDR")
             .context("--launcher nomad needs NOMAD_ADDR, such as http://nomad:4646")?;
-        let url = Url::parse(&address).ok().filter(|url| url.scheme() == "http");
-        let url = url.with_context(|| format!("NOMAD_ADDR is {address:?}; expected http://HOST:PORT"))?;
+        // An unescaped `/`, `?` or `#` in a password would make its start the host or the port.
+        let has_valid_credentials = |url: &Url| {
+            [Some(url.path()), url.query(), url.fragment()]
+                .into_iter()
+                .flatten()
+                .all(|part| !part.contains('@'))
+        };
+        let url =
+            Url::parse(&address).ok().filter(|url| url.scheme() == "http" && has_valid_credentials(url));
+        let url = url.context(
+            "NOMAD_ADDR is invalid; expected http://HOST:PORT, or http://USER:PASSWORD@HOST:PORT with percent-encoding",
+        )?;
         let http = wildgate_node::build_http_client().timeout(REQUEST_TIMEOUT).build()?;
         Ok(Self {
             http,
@@ -81,7 +91,7 @@ impl NomadJob {
         if let Some(body) = body {
             request = request.json(&body);
         }
-        let response = request.send().await?;
+        let response = request.send().await.map_err(reqwest::Error::without_url)?;
         let status = response.status();
         ensure!(
             status.is_success(),
@@ -150,7 +160,9 @@ impl NomadJob {
             error.is::<RefusedRequest>() || error.downcast_ref().is_some_and(reqwest::Error::is_connect)
         };
         self.may_exist = !result.as_ref().is_err_and(is_undelivered);
-        result.map(drop).with_context(|| format!("cannot submit a job to Nomad at {}", self.url))
+        result.map(drop).with_context(|| {
+            format!("cannot submit a job to Nomad at {}", self.url.origin().ascii_serialization())
+        })
     }
 
     /// Empty if the cluster does not answer.

@@ -29,7 +29,7 @@ pub use gateway_proxy::forward_read;
 pub use request_log::{RequestLog, RequestRow, TracedTest};
 pub use run_report::{
     Check, CheckKind, FailedTest, FailureLevel, HostileValidator, Interruption, LateDraw, RunInput,
-    RunReport, TRACE_FILE_NAME, Verdict,
+    RunReport, TRACE_FILE_NAME, Verdict, create_report_directory,
 };
 pub use sampler::Sampler;
 pub use test_diagnostics::describe_test;

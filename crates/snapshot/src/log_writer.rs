@@ -171,6 +171,7 @@ pub(crate) fn write_logs(
         highest_certificate,
         timeout_certificate: None,
         recovery: Recovery::Intact,
+        vote_signature: None,
     };
     logs.par_iter().try_for_each(|(owner, log)| {
         let mut log = log.lock();

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::FileExt as _;
+use std::os::unix::fs::{DirBuilderExt as _, FileExt as _, OpenOptionsExt as _};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -15,7 +15,7 @@ use crate::appender::Appender;
 use crate::base::{Base, StoredBase};
 use crate::durability::{fsync_all, fsync_file, remove_file, rename_file};
 use crate::error::IoContext as _;
-use crate::frame::{BodyCodec, FileHeader, FrameFile};
+use crate::frame::{BodyCodec, FileHeader, FrameFile, MAGIC};
 use crate::height_table::HeightTable;
 use crate::index::Index;
 use crate::sealed::SealedSegments;
@@ -35,11 +35,26 @@ pub(crate) struct LockedDirectory {
     has_volatile_rename: AtomicBool,
 }
 
-/// A new directory survives power loss only once its parent is fsynced.
+/// Whether `directory` is that of a validator or a gateway, of any network.
+pub fn has_log(directory: &Path) -> bool {
+    let (path, mut magic) = (directory.join(LOG_FILE_NAME), [0; MAGIC.len()]);
+    path.is_file()
+        && File::open(path).and_then(|file| file.read_exact_at(&mut magic, 0)).is_ok()
+        && magic == MAGIC
+}
+
+/// A file that they create is private under any umask.
+pub fn build_write_options() -> fs::OpenOptions {
+    let mut options = File::options();
+    options.write(true).mode(0o600);
+    options
+}
+
+/// They are private under any umask. A new directory survives power loss only once its parent is fsynced.
 fn create_directories(path: &Path) -> io::Result<()> {
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
     create_directories(parent)?;
-    fs::create_dir_all(path)?;
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     File::open(parent)?.sync_all()
 }
 
@@ -85,7 +100,7 @@ impl LockedDirectory {
     pub fn replace_log(&self, mut content: impl io::Read) -> Result<(), StorageError> {
         let temporary_path = self.get_temporary_path();
         let mut create_file = || {
-            let mut file = File::create(&temporary_path)?;
+            let mut file = build_write_options().create(true).truncate(true).open(&temporary_path)?;
             io::copy(&mut content, &mut file)?;
             fsync_all(&file)?;
             rename_file(&temporary_path, &self.log_path)?;
@@ -110,7 +125,7 @@ impl LockedDirectory {
         let (path, salt) = (self.get_temporary_path(), log.get_salt());
         let create_file = || {
             remove_file(&path)?;
-            let file = File::create_new(&path)?;
+            let file = build_write_options().read(true).create_new(true).open(&path)?;
             file.write_all_at(
                 &FileHeader { network_id: log.0.network_id, salt, has_base: true }.encode_header(),
                 0,

@@ -21,7 +21,7 @@ use crate::tail::Tail;
 pub const LOG_FORMAT_VERSION: u32 = 2;
 /// A file of this version starts at genesis, as a new log does until its first rotation.
 const GENESIS_FORMAT_VERSION: u32 = 1;
-const MAGIC: [u8; 8] = *b"wildgate";
+pub const MAGIC: [u8; 8] = *b"wildgate";
 /// Every version keeps this header, so that a newer version is never mistaken for corruption.
 pub const FILE_HEADER_BYTES: usize = 52;
 pub const FRAME_HEADER_BYTES: usize = 14;
@@ -136,6 +136,7 @@ impl FrameHeader {
 
 /// The body of a data frame.
 pub type DataBody = (Height, Digest, BlockData);
+/// The signature of the last vote follows it, if the state has one.
 type VotingStateBody = (Rank, Option<QuorumCertificate>, Option<TimeoutCertificate>, Recovery);
 
 /// A decoded frame, without its bulk data.
@@ -193,9 +194,14 @@ impl BodyCodec {
                 highest_certificate,
                 timeout_certificate,
                 recovery,
+                vote_signature,
             }) => {
                 let body = (last_voted, omit_latest(highest_certificate), timeout_certificate, recovery);
-                (FrameKind::VotingState, body.serialize(output))
+                let result = match vote_signature {
+                    Some(signature) => (body, signature).serialize(output),
+                    None => body.serialize(output),
+                };
+                (FrameKind::VotingState, result)
             }
             LogRecord::Commit(certificate) => (FrameKind::Commit, omit_latest(certificate).serialize(output)),
         };
@@ -217,13 +223,15 @@ impl BodyCodec {
             }
             FrameKind::VotingState => {
                 let (last_voted, highest_certificate, timeout_certificate, recovery): VotingStateBody =
-                    borsh::from_slice(body).ok()?;
+                    BorshDeserialize::deserialize(&mut body).ok()?;
+                let vote_signature = if body.is_empty() { None } else { Some(borsh::from_slice(body).ok()?) };
                 let highest_certificate = restore_latest(highest_certificate)?;
                 Entry::VotingState(Some(VotingState {
                     last_voted,
                     highest_certificate,
                     timeout_certificate,
                     recovery,
+                    vote_signature,
                 }))
             }
             FrameKind::Commit => Entry::Commit(restore_latest(borsh::from_slice(body).ok()?)?),

@@ -16,10 +16,13 @@ pub struct LogChain {
     proof: Option<CommitProof>,
 }
 
+fn map_uncommitted_blocks(reader: &LogReader) -> BTreeMap<Digest, Block> {
+    reader.list_uncommitted_blocks().into_iter().map(|block| (block.compute_hash(), block)).collect()
+}
+
 impl LogChain {
     pub fn new(committee: &Committee, reader: LogReader) -> Self {
-        let blocks = reader.list_uncommitted_blocks().into_iter();
-        let mut blocks: BTreeMap<Digest, Block> = blocks.map(|block| (block.compute_hash(), block)).collect();
+        let blocks = map_uncommitted_blocks(&reader);
         let certificates = blocks.values().map(|block| block.parent_certificate.clone());
         let mut proofs: Vec<_> = certificates
             .chain(reader.get_voting_state().map(|state| state.highest_certificate))
@@ -34,6 +37,12 @@ impl LogChain {
         let Some(proof) = proofs.into_iter().rfind(|proof| proof.verify_commit(committee).is_ok()) else {
             return Self { proof: reader.get_latest_proof(), reader, tail: Vec::new() };
         };
+        Self::with_proof(reader, proof)
+    }
+
+    /// `proof` must be valid, and its child must be among the uncommitted blocks of `reader`.
+    pub fn with_proof(reader: LogReader, proof: CommitProof) -> Self {
+        let mut blocks = map_uncommitted_blocks(&reader);
         let last_block = blocks.remove(&proof.child.get_parent());
         let tail = std::iter::successors(last_block, |block| blocks.remove(&block.get_parent())).collect();
         Self { reader, tail, proof: Some(proof) }

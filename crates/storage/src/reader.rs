@@ -10,6 +10,7 @@ use wildgate_types::{
 };
 
 use crate::active_file::ActiveFile;
+use crate::durability::fsync_file;
 use crate::error::IoContext as _;
 use crate::height_table::HeightTable;
 use crate::index::MISSING_DATA;
@@ -75,6 +76,12 @@ impl LogReader {
         let damage = file.find_new_damage()?;
         let _guard = self.0.rename_lock.lock();
         Arc::ptr_eq(&file, &self.get_file()).then_some(damage)
+    }
+
+    /// Makes durable what a process that has exited has written.
+    pub fn fsync_active_file(&self) -> Result<(), StorageError> {
+        let frames = &self.get_file().frames;
+        fsync_file(&frames.file).name_operation("fsync", &frames.path)
     }
 
     pub fn get_directory(&self) -> &Path {
@@ -182,13 +189,20 @@ impl History for LogReader {
     }
 
     fn read_block(&self, height: Height) -> Option<Block> {
-        let file = self.get_file();
-        let result = if height > file.get_base_height() {
-            file.read_block(height)
+        let (file, sealed) = (self.get_file(), &self.0.sealed);
+        // A damaged segment is logged once, and not for each of its heights.
+        let (is_reported, result) = if height > file.get_base_height() {
+            (false, file.read_block(height))
         } else {
-            self.0.sealed.read_block(height)
+            (
+                sealed.find_segment(height).is_some_and(|segment| segment.has_damaged_blocks()),
+                sealed.read_block(height),
+            )
         };
-        result.inspect_err(|error| tracing::error!(%height, "{error}")).ok()?
+        if let (false, Err(error)) = (is_reported, &result) {
+            tracing::error!(%height, "{error}");
+        }
+        result.ok()?
     }
 }
 

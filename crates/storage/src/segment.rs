@@ -225,6 +225,19 @@ impl Segment {
         Ok(self.list_batch_heights()?.filter(is_suspect))
     }
 
+    /// The height whose stored data has the most bytes.
+    pub fn find_largest_data(&self) -> Result<Option<Height>, StorageError> {
+        let slots = (0..).zip(self.read_data_slots()?).filter(|(_, slot)| !slot.is_empty());
+        Ok(slots.max_by_key(|(_, slot)| slot.get_body_size()).map(|(offset, _)| self.get_height(offset)))
+    }
+
+    /// Empty if the file is absent.
+    fn read_data_slots(&self) -> Result<Vec<Slot>, StorageError> {
+        let read_slots = |file: SlotFile| file.read_slots(0, self.range.count_heights());
+        let slots = self.open_data().and_then(|file| file.map_or(Ok(Vec::new()), read_slots));
+        slots.name_operation("read", &self.build_path(DATA_EXTENSION))
+    }
+
     pub fn is_examined(&self) -> bool {
         self.missing.lock().is_some()
     }
@@ -233,9 +246,7 @@ impl Segment {
     pub fn examine_files(&self) -> Result<(), StorageError> {
         if !self.is_examined() {
             let offsets = self.list_batch_heights()?.map(|height| self.locate_height(height));
-            let read_slots = |file: SlotFile| file.read_slots(0, self.range.count_heights());
-            let slots = self.open_data().and_then(|file| file.map_or(Ok(Vec::new()), read_slots));
-            let slots = slots.name_operation("read", &self.build_path(DATA_EXTENSION))?;
+            let slots = self.read_data_slots()?;
             let is_missing =
                 |offset: &HeightOffset| slots.get(*offset as usize).is_none_or(|slot| slot.is_empty());
             self.missing.lock().get_or_insert(offsets.filter(is_missing).collect());
@@ -272,8 +283,11 @@ impl Segment {
     }
 
     /// Returns the bytes written. They are durable after [`Self::fsync_data`], and lost if the process exits before.
+    /// It writes nothing while the files cannot be examined: that is no failed write, and the data stays missing.
     pub fn append_data(&self, height: Height, data: &BlockData) -> Result<usize, StorageError> {
-        self.examine_files()?;
+        if self.examine_files().is_err() {
+            return Ok(0);
+        }
         let (offset, body) = (self.locate_height(height), encode_value(data));
         let mut slots = self.volatile_slots.lock();
         let slot = self.open_data_writer().and_then(|mut file| file.append_body(offset as usize, &body));

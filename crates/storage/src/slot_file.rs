@@ -9,6 +9,7 @@ use bytemuck::{Pod, Zeroable};
 use wildgate_types::Digest;
 
 use crate::bulk_io::{BulkReader, BulkWriter, IoMode};
+use crate::directory::build_write_options;
 
 /// Zeros are an empty slot.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Pod, Zeroable)]
@@ -22,6 +23,10 @@ pub struct Slot {
 impl Slot {
     pub fn is_empty(self) -> bool {
         self.offset == 0
+    }
+
+    pub fn get_body_size(self) -> u32 {
+        self.body_size
     }
 }
 
@@ -48,7 +53,7 @@ impl SlotFile {
 
     /// Creates the file if needed.
     pub fn open_writable(path: &Path, slot_count: usize, key: Digest) -> io::Result<Self> {
-        Self::new(File::options().write(true).create(true).truncate(false).open(path)?, slot_count, key)
+        Self::new(build_write_options().create(true).open(path)?, slot_count, key)
     }
 
     fn new(file: File, slot_count: usize, key: Digest) -> io::Result<Self> {

@@ -17,7 +17,7 @@ const RATE_WINDOW: Duration = Duration::from_secs(60);
 /// Logs grow in steps of 256 KiB, and the launch itself writes one.
 const MIN_RATE_WINDOW: Duration = Duration::from_secs(5);
 /// What an idle validator adds to its active file, from `crates/storage/README.md`.
-const IDLE_BYTES_PER_S: u64 = 1_600;
+const IDLE_BYTES_PER_S: u64 = 1_700;
 
 #[derive(Default)]
 struct GrowthRate {

@@ -24,6 +24,8 @@ pub struct VotingState {
     /// Proves the current view, if no quorum certificate does.
     pub timeout_certificate: Option<TimeoutCertificate>,
     pub recovery: Recovery,
+    /// That of the vote at `last_voted`, if it was signed. From a quorum of these, an audit builds a lost commit proof.
+    pub vote_signature: Option<crate::BlsSignature>,
 }
 
 impl VotingState {
@@ -35,6 +37,7 @@ impl VotingState {
             highest_certificate,
             timeout_certificate: None,
             recovery: Recovery::Intact,
+            vote_signature: None,
         }
     }
 }

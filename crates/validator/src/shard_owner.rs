@@ -7,7 +7,7 @@ use wildgate_directory::data_dir::{
 };
 use wildgate_directory::owner_file::OwnerFile;
 use wildgate_node::progress::report_progress;
-use wildgate_storage::{LOG_FILE_NAME, Log, LogReader};
+use wildgate_storage::{LOG_FILE_NAME, Log, LogReader, has_owner};
 use wildgate_types::{Block, BlockData, Committee, Height, History, Peer, ValidatorIndex};
 
 /// Samples each block whose payload is larger than all before it. Several validators can have equal shards of a
@@ -16,14 +16,6 @@ use wildgate_types::{Block, BlockData, Committee, Height, History, Peer, Validat
 pub(crate) struct OwnerCheck {
     sample_heights: Vec<Height>,
     max_payload_bytes: usize,
-}
-
-fn has_owner(committee: &Committee, block: &Block, data: &BlockData, owner: ValidatorIndex) -> bool {
-    let BlockData::Shards(shards) = data else { return false };
-    block
-        .list_headers()
-        .zip(shards)
-        .all(|(header, shard)| shard.verify_path(committee, header, owner).is_ok())
 }
 
 impl OwnerCheck {
@@ -44,7 +36,7 @@ impl OwnerCheck {
         owner: ValidatorIndex,
     ) -> anyhow::Result<()> {
         let (path, log_salt) = (directory.join(OWNER_FILE_NAME), log.get_salt());
-        let mut stored: Option<OwnerFile> = read_versioned_json(&path).ok();
+        let mut stored = read_versioned_json(&path).ok().filter(OwnerFile::is_intact);
         let has_equal_shards = committee.get_parameters().data_shards == 1;
         let own_file = stored.as_ref().filter(|file| file.validator == owner);
         let mut previous_salts = own_file.map(|file| file.previous_salts.clone()).unwrap_or_default();
@@ -76,7 +68,9 @@ impl OwnerCheck {
             log_salt,
             previous_salts,
             has_foreign_data,
-        };
+            checksum: None,
+        }
+        .add_checksum();
         let is_required = has_foreign_data || has_equal_shards;
         if stored.map_or(is_required, |stored| stored != file) {
             write_json_durably(&path, &file)?;

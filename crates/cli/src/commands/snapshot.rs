@@ -2,18 +2,18 @@
 
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use atomic_write_file::AtomicWriteFile;
 use wildgate_audit::{AuditReport, Verdict, save_snapshot};
 use wildgate_directory::data_dir::PRIVATE_FILE_MODE;
 
 use super::audit::print_report;
-use super::export::resolve_output_path;
 use crate::arguments::DataDirArguments;
 use crate::output::OutputArguments;
+use crate::output_path::{find_linked_descriptor, resolve_output_path};
 
 #[derive(clap::Args)]
 #[command(after_help = "Exit code 0: written, 1: a promise is broken, 2: could not check or write.")]
@@ -28,6 +28,11 @@ pub struct Arguments {
 
 fn write_file(Arguments { file: path, data_dir, .. }: &Arguments) -> Result<AuditReport> {
     let describe_failure = || format!("cannot write {}", path.display());
+    ensure!(
+        path != Path::new("-") && find_linked_descriptor(path).is_none(),
+        "{}: a snapshot has secret keys, and is not written to an open descriptor; pass the path of a file",
+        describe_failure()
+    );
     // The file has no name until it is complete, so a killed command leaves nothing.
     let mut file = AtomicWriteFile::open(resolve_output_path(path)?).with_context(describe_failure)?;
     // It will hold the nodes' secret keys.

@@ -95,7 +95,7 @@ fn check_resumed_network(release: &str, network: &TestNetwork) {
     network.run_successfully(&["up", "--detach"]);
     let history = fs::read(network.get_data_dir().join("history.json")).unwrap();
     // Earlier releases refuse this version, and would truncate the logs without it.
-    assert_eq!(serde_json::from_slice::<Value>(&history).unwrap()["format_version"], 3);
+    assert_eq!(serde_json::from_slice::<Value>(&history).unwrap()["format_version"], 4);
     network.wait_until_settled();
     check_stored_responses(release, network);
 

@@ -12,6 +12,7 @@ use serde::Serialize;
 pub use wildgate_control::LateDraw;
 use wildgate_control::timeline::{OutageCause, Sample};
 use wildgate_control::{NetworkState, NodeState, Timeline};
+use wildgate_directory::data_dir::{READABLE_DIRECTORY_MODE, create_directories};
 use wildgate_findings::FindingList;
 use wildgate_types::Behavior;
 
@@ -135,6 +136,11 @@ fn add_unsampled_records(timeline: &mut Timeline, log_record_count: u64) {
     }
 }
 
+/// Other users can read it, as the step of a CI job that uploads it may need to, but cannot write it under any umask.
+pub fn create_report_directory(path: &Path) -> std::io::Result<()> {
+    create_directories(path, READABLE_DIRECTORY_MODE)
+}
+
 impl RunReport {
     /// `state` is that of the moment when the command exited, before any fault was healed.
     pub fn new(state: &NetworkState, input: RunInput) -> Self {
@@ -182,7 +188,7 @@ impl RunReport {
 
     /// Creates the directory and removes earlier reports, which would pass for those of an aborted run.
     pub fn prepare_directory(report_directory: &Path) -> std::io::Result<()> {
-        std::fs::create_dir_all(report_directory)?;
+        create_report_directory(report_directory)?;
         FILE_NAMES.into_iter().chain([TRACE_FILE_NAME]).try_for_each(|name| {
             match std::fs::remove_file(report_directory.join(name)) {
                 Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),

@@ -55,6 +55,7 @@ pub fn build_voting_state(block: &Block) -> VotingState {
         highest_certificate,
         timeout_certificate: None,
         recovery: Recovery::Intact,
+        vote_signature: block.rank.step.is_multiple_of(2).then_some(wildgate_types::ByteArray([7; 48])),
     }
 }
 
