@@ -119,10 +119,6 @@ impl DrawGate {
         }
     }
 
-    pub fn has_held_rounds(&self) -> bool {
-        !self.hold_counts.is_empty()
-    }
-
     pub fn release_rounds(&mut self, rounds: impl Iterator<Item = Round>) {
         for round in rounds {
             if let Entry::Occupied(mut entry) = self.hold_counts.entry(round) {

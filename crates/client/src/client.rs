@@ -284,11 +284,6 @@ impl Client {
         RoundHold { queue: self.queue.clone(), rounds }
     }
 
-    /// Whether a `RoundHold` or a queued draw keeps an on-demand round open.
-    pub fn has_held_rounds(&self) -> bool {
-        self.queue.writes.lock().gate.has_held_rounds()
-    }
-
     /// Whether `enqueue_write` would now admit the rounds of the draws in `request`.
     pub fn check_draws(&self, request: &Request, allow_late: bool) -> Result<(), WriteError> {
         self.check_draw_rounds_known(request)?;

@@ -5,20 +5,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use futures::FutureExt;
 use parking_lot::Mutex;
-use wildgate_api::Problem;
+use tokio::sync::oneshot;
+use wildgate_api::{Problem, ProblemCode};
 use wildgate_client::{Client, LeaseState, WriteError};
-use wildgate_directives::RECEIPT_TIMEOUT;
 use wildgate_node::get_unix_time_ms;
 use wildgate_payload::{Record, RecordError, Request, parse_request_body};
 use wildgate_server::ChainIndex;
 use wildgate_types::{FormatVersion, ProducerId, Round};
 
+use crate::attempt_age::{AttemptAge, KeyHorizon};
 use crate::identity::{RequestIdentity, ShortHash};
 use crate::lease::WriteRouter;
 use crate::load_shedder::LoadShedder;
-use crate::retention::KeyDeadline;
-use crate::write_table::{Admission, NewWrite, WriteTable, convert_write_error, create_overload};
+use crate::write_table::{
+    Admission, KeyState, NewWrite, Refusal, WriteTable, convert_write_error, create_overload,
+};
 
 /// The longest wait of a draw for the entry of its round, in format version 1.
 const ENTRY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -34,9 +37,11 @@ pub(crate) struct ParsedWrite {
     pub allow_late: bool,
     /// The gateway that the app called.
     pub origin: ProducerId,
-    /// Another gateway holds the write lease, and has answered that the key is queued or saved.
-    pub is_known_to_holder: bool,
-    pub key_deadline: KeyDeadline,
+    /// From a lookup at another gateway that holds the write lease.
+    pub holder_key_state: Option<KeyState>,
+    pub age: AttemptAge,
+    /// The answer if the key is new. Such a write is never saved, and needs no records.
+    pub refusal: Option<Box<Problem>>,
 }
 
 impl ParsedWrite {
@@ -57,8 +62,19 @@ impl ParsedWrite {
             identity,
             allow_late,
             origin,
-            is_known_to_holder: false,
-            key_deadline: KeyDeadline::default(),
+            holder_key_state: None,
+            age: AttemptAge::default(),
+            refusal: None,
+        }
+    }
+
+    /// An attempt that gets `refusal` unless its key is known. `records_hash` is that of its records.
+    pub fn from_refusal(key: String, records_hash: ShortHash, refusal: Problem, origin: ProducerId) -> Self {
+        let identity = Some(RequestIdentity { key_hash: ShortHash::hash_key(&key), records_hash });
+        Self {
+            identity,
+            refusal: Some(refusal.into()),
+            ..Self::new(Some(key), None, Vec::new(), false, origin)
         }
     }
 
@@ -123,11 +139,9 @@ impl WriteAdmitter {
         key_hash.map_or(Ok(false), |key_hash| self.table.contains_key(key_hash))
     }
 
-    /// Sets `write.is_known_to_holder`.
-    pub async fn look_up_key(&self, write: &mut ParsedWrite) {
-        if let Some((router, key)) = self.router.as_ref().zip(write.request.idempotency_key.as_deref()) {
-            write.is_known_to_holder = router.look_up_key(self, key).await;
-        }
+    /// The router, if another gateway decides the keyed writes.
+    pub fn get_forwarding_router(&self) -> Option<&WriteRouter> {
+        self.router.as_ref().filter(|router| !router.is_local(self))
     }
 
     /// Whether this gateway holds the write lease and has indexed every earlier key.
@@ -142,23 +156,17 @@ impl WriteAdmitter {
         readiness_problem.unwrap_or_else(|| convert_write_error(WriteError::LeaseNotHeld))
     }
 
-    /// The generation in which this gateway holds the write lease, if another gateway can have taken that unnoticed.
-    pub fn get_revocable_generation(&self) -> Option<u64> {
-        self.router.as_ref()?;
-        let LeaseState::Own { generation } = self.client.get_status().lease else { return None };
-        Some(generation)
-    }
-
-    /// Fails with 503 unless a new batch of the tenure `generation` is committed. It must precede an answer that a key is
-    /// not saved, because the index of a holder that was paused or cut off lacks its successor's keys.
-    pub async fn confirm_lease(&self, generation: u64) -> Result<(), Problem> {
+    /// Withholds `refusal`, which says that a key is not saved, until a new batch of the tenure `generation` is committed.
+    /// The index of a holder that was paused or cut off lacks its successor's keys.
+    fn confirm_refusal(&self, refusal: Problem, generation: u64) -> Result<Admission, Problem> {
         let receipt = self.client.confirm_lease(generation).map_err(convert_write_error)?;
-        match tokio::time::timeout(RECEIPT_TIMEOUT, receipt.wait_for_receipt()).await {
-            Ok(Some(_)) => Ok(()),
-            _ => Err(Problem::create_unavailable(
-                "this gateway could not confirm that it holds the write lease",
-            )),
-        }
+        let problem = receipt.wait_for_receipt().map(|receipt| match receipt {
+            Some(_) => refusal,
+            None => {
+                Problem::create_unavailable("this gateway could not confirm that it holds the write lease")
+            }
+        });
+        Ok(Admission::Refused(problem.boxed().shared()))
     }
 
     /// Whether this gateway would now admit the rounds of the draws in `write`.
@@ -220,26 +228,40 @@ impl WriteAdmitter {
         self.chain_index.wait_until(|| self.list_missing_rounds(write).is_empty(), ENTRY_TIMEOUT).await;
     }
 
-    /// A write for which this fails is never saved.
-    pub fn admit_write(self: &Arc<Self>, write: ParsedWrite) -> Result<Admission, Problem> {
+    /// A write for which this fails is never saved. `queue_signal` is for `Admission::wait_until_queued`.
+    pub fn admit_write(
+        self: &Arc<Self>,
+        write: ParsedWrite,
+        queue_signal: Option<oneshot::Sender<()>>,
+    ) -> Result<Admission, Problem> {
         match &self.router {
             None => self.admit_local_write(write),
-            Some(router) => router.route_write(self, write),
+            Some(router) => router.route_write(self, write, queue_signal),
         }
     }
 
-    /// `admit_write` without forwarding.
+    /// `admit_write` without forwarding. It decides every write, whichever gateway the app has called.
     pub fn admit_local_write(&self, write: ParsedWrite) -> Result<Admission, Problem> {
         let missing_round = self.list_missing_rounds(&write).pop_first();
-        let ParsedWrite { request, identity, allow_late, origin, key_deadline, .. } = write;
+        let ParsedWrite { request, identity, allow_late, origin, age, refusal, .. } = write;
         let mut draw_rounds: Vec<_> = request.records.iter().filter_map(Record::get_draw_round).collect();
         draw_rounds.dedup();
         let (mut unqueued, has_draw) = (Some(request), !draw_rounds.is_empty());
-        let needs_lease = identity.is_some() || has_draw;
+        let (needs_lease, mut lookup_generation) = (identity.is_some() || has_draw, None);
         let admission = self.table.admit_write(NewWrite { identity, draw_rounds, origin }, |lease_generation| {
             // Under the table's lock, which the indexer takes between making the gateway unready and ready.
             self.chain_index.read_readiness().check_ready()?;
-            key_deadline.check_time()?;
+            if identity.is_some() {
+                lookup_generation =
+                    Some(lease_generation.ok_or_else(|| convert_write_error(WriteError::LeaseNotHeld))?);
+                let retry_window_s = self.chain_index.read_retained().retention.retry_window_s;
+                let time_us = wildgate_node::tracer::get_monotonic_time_us();
+                let horizon = retry_window_s.map(|retry_window_s| KeyHorizon { time_us, retry_window_s });
+                age.check_new_key(retry_window_s, horizon)?;
+            }
+            if let Some(problem) = refusal {
+                return Err(*problem);
+            }
             if let Some(round) = missing_round {
                 return Err(Problem::create_unavailable(format!(
                     "field `draw.round` is {round}, which is due but not committed yet; a network of format \
@@ -258,9 +280,14 @@ impl WriteAdmitter {
             };
             result.inspect(|receipt| self.shedder.record_admission(byte_count, receipt)).map_err(convert_write_error)
         });
-        admission.map_err(|refusal| {
-            let key = unqueued.as_ref().and_then(|request| request.idempotency_key.as_deref());
-            refusal.into_problem(key.unwrap_or_default())
+        admission.or_else(|refusal| match (refusal, lookup_generation.filter(|_| self.router.is_some())) {
+            (Refusal::Other(problem), Some(generation))
+                if problem.status == 422 && problem.code != Some(ProblemCode::RetryWindowExpired) =>
+            {
+                self.confirm_refusal(problem, generation)
+            }
+            (refusal, _) => refusal
+                .into_admission(unqueued.and_then(|request| request.idempotency_key).unwrap_or_default()),
         })
     }
 }

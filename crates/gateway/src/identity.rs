@@ -27,7 +27,7 @@ impl ShortHash {
 }
 
 /// A request's idempotency key, and what a retry must match.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RequestIdentity {
     pub key_hash: ShortHash,
     pub records_hash: ShortHash,

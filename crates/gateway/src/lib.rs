@@ -8,6 +8,7 @@
 
 mod activity;
 mod admission;
+mod attempt_age;
 mod divergence;
 mod history;
 mod http_threads;
@@ -30,7 +31,6 @@ mod read_runtime;
 mod refused_keys;
 mod repair_pacer;
 mod request_faults;
-mod retention;
 mod shard_server;
 mod skipped_rounds;
 mod state;

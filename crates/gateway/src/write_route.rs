@@ -22,12 +22,11 @@ use wildgate_trace::{Delivery, is_sdk_request};
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 
 use crate::admission::ParsedWrite;
+use crate::attempt_age::AttemptAge;
+use crate::identity::{RequestIdentity, ShortHash};
 use crate::request_faults::{AttemptFaults, LossWindow};
-use crate::retention::KeyDeadline;
 use crate::state::Gateway;
-use crate::write_table::{
-    Admission, SavedWrite, create_overload, create_unknown_outcome, implies_unsaved_key,
-};
+use crate::write_table::{Admission, KeyState, SavedWrite, create_overload, create_unknown_outcome};
 use crate::write_trace::TracedWrite;
 
 /// The request bodies that are being received or parsed, in total.
@@ -37,8 +36,10 @@ const MAX_DISCARDED_BODY_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 /// A larger body is parsed off the threads that send receipts. Each such parse occupies a further thread
 /// with its own allocator arena, so ordinary requests of 1,000 records must stay below this.
 const MAX_INLINE_PARSE_BYTES: usize = 1 << 20;
+/// For the holder's answer whether a write that this gateway has no capacity for is a retry.
+const CAPACITY_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A valid write, which keeps its share of `MAX_BUFFERED_BODY_BYTES` until it is admitted.
+/// A write, which keeps its share of `MAX_BUFFERED_BODY_BYTES` until it is admitted.
 struct ReceivedWrite {
     write: ParsedWrite,
     body: Bytes,
@@ -62,25 +63,19 @@ pub(crate) async fn post_records(
     let records = received.as_ref().map_or(&[][..], |received| &received.write.request.records);
     let key = parse_idempotency_key(&parts.headers).ok().flatten();
     let mut traced = gateway.write_tracer.start_write(&gateway.chain_index, &parts, key, records);
-    let lease_generation = key.and_then(|_| gateway.writes.get_revocable_generation());
     let acceptance = match received {
-        Ok(received) => admit_write(&gateway, &parts.headers, received, traced.connection).await,
+        Ok(received) => admit_write(&gateway, &parts.headers, received, traced.connection, start_time).await,
         Err(problem) => Err(problem),
     };
     // It shares the connection's read buffer, and the wait can be long.
     drop(parts);
-    let mut result = match acceptance {
+    let result = match acceptance {
         Ok(Acceptance::Admitted(admission, faults)) => {
             wait_for_response(&gateway, &mut traced, admission, faults, start_time).await
         }
         Ok(Acceptance::Forged(receipt)) => Ok(Json(receipt).into_response()),
         Err(problem) => Err(problem),
     };
-    if let Some(generation) = lease_generation
-        && result.as_ref().is_err_and(implies_unsaved_key)
-    {
-        result = Box::pin(gateway.writes.confirm_lease(generation)).await.and(result);
-    }
     gateway.request_faults.read_lag.advance_to_head();
     traced.end_write(result.as_ref().err()).await;
     result
@@ -89,29 +84,46 @@ pub(crate) async fn post_records(
 /// The handler of a `WaitingRequest`.
 pub(crate) async fn trace_waiting_write(gateway: Arc<Gateway>, request: Request) -> Response {
     let (parts, body) = request.into_parts();
-    if let Ok(ReceivedWrite { write, .. }) = receive_write(&gateway, &parts, body).await {
+    if let Ok(ReceivedWrite { write, .. }) = receive_write(&gateway, &parts, body).await
+        && write.refusal.is_none()
+    {
         let (key, records) = (write.request.idempotency_key.as_deref(), &write.request.records);
         gateway.write_tracer.record_waiting_write(&gateway.chain_index, &parts, key, records);
     }
     Response::default()
 }
 
+/// A retry of a known key needs no capacity, and only the holder of the write lease knows the keys.
+async fn check_capacity(gateway: &Gateway, parts: &Parts, body_bytes: usize) -> Result<(), Problem> {
+    let Ok(key) = parse_idempotency_key(&parts.headers) else { return Ok(()) };
+    // The trace needs the records of a waiting write, which is checked in its turn.
+    if parts.extensions.get::<WaitingRequest>().is_some() {
+        return Ok(());
+    }
+    let Err(problem) = gateway.writes.check_capacity(key, body_bytes) else { return Ok(()) };
+    let Some((key, router)) = key.zip(gateway.writes.get_forwarding_router()) else { return Err(problem) };
+    let identity =
+        RequestIdentity { key_hash: ShortHash::hash_key(key), records_hash: ShortHash::hash_records([]) };
+    let deadline = Instant::now() + CAPACITY_LOOKUP_TIMEOUT;
+    match Box::pin(router.look_up_key(&gateway.writes, identity, deadline)).await {
+        None | Some(KeyState::New) => Err(problem),
+        Some(_) => Ok(()),
+    }
+}
+
 async fn receive_write(gateway: &Gateway, parts: &Parts, body: Body) -> Result<ReceivedWrite, Problem> {
-    let check_capacity = |body_bytes| match parse_idempotency_key(&parts.headers) {
-        // The trace needs the records of a waiting write, which is checked in its turn.
-        Ok(key) if parts.extensions.get::<WaitingRequest>().is_none() => {
-            gateway.writes.check_capacity(key, body_bytes)
-        }
-        _ => Ok(()),
-    };
     let expected_bytes = get_expected_size(&body);
-    let admission = expected_bytes.map_or(Ok(()), check_capacity);
+    let admission = match expected_bytes {
+        Some(byte_count) => check_capacity(gateway, parts, byte_count).await,
+        None => Ok(()),
+    };
     let (body, reservation) = read_body(body, admission, &gateway.buffered_body_bytes).await?;
     let (key, allow_late) = (parse_idempotency_key(&parts.headers)?, parse_allow_late(&parts.uri)?);
     if expected_bytes.is_none() {
-        check_capacity(body.len())?;
+        check_capacity(gateway, parts, body.len()).await?;
     }
-    crate::retention::check_retry_age(&gateway.chain_index, &parts.headers)?;
+    let retention = gateway.chain_index.read_retained().retention;
+    let age = AttemptAge::measure_request(&parts.headers, &retention)?;
     let (write, _reservation) = if body.len() <= MAX_INLINE_PARSE_BYTES {
         (gateway.writes.parse_write(key, allow_late, &body), reservation)
     } else {
@@ -120,9 +132,15 @@ async fn receive_write(gateway: &Gateway, parts: &Parts, body: Body) -> Result<R
         let parse_write = move || (writes.parse_write(key.as_deref(), allow_late, &body), reservation);
         tokio::task::spawn_blocking(parse_write).await.expect("the runtime outlives its requests")
     };
-    let key_deadline =
-        key.map(|_| KeyDeadline::compute_for_request(&gateway.chain_index)).unwrap_or_default();
-    Ok(ReceivedWrite { write: ParsedWrite { key_deadline, ..write? }, body, _reservation })
+    let write = match (write, key) {
+        (Ok(write), _) => write,
+        // The refusal of invalid records would tell the app that nothing is saved under the key.
+        (Err(problem), Some(key)) => {
+            ParsedWrite::from_refusal(key.to_owned(), ShortHash::hash_records([]), problem, gateway.producer)
+        }
+        (Err(problem), None) => return Err(problem),
+    };
+    Ok(ReceivedWrite { write: ParsedWrite { age, ..write }, body, _reservation })
 }
 
 // Rare steps are boxed here and below, because every connection reserves space for the future of `post_records`.
@@ -131,15 +149,23 @@ async fn admit_write(
     headers: &HeaderMap,
     mut received: ReceivedWrite,
     connection: u64,
+    start_time: Instant,
 ) -> Result<Acceptance, Problem> {
+    if received.write.refusal.is_some() {
+        return Ok(Acceptance::Admitted(gateway.writes.admit_write(received.write, None)?, None));
+    }
     if let Some(trusted) = &gateway.trusted_validator
         && let Some(receipt) = Box::pin(trusted.offer_write(headers, received.body.clone())).await
     {
         return Ok(Acceptance::Forged(receipt));
     }
-    if gateway.request_faults.has_write_fault() {
-        // Faults select only new keys.
-        Box::pin(gateway.writes.look_up_key(&mut received.write)).await;
+    // Faults select only new keys, and the retry of a saved key must not wait behind other forwarded writes.
+    if let Some(identity) = received.write.identity
+        && let Some(router) = gateway.writes.get_forwarding_router()
+        && (gateway.request_faults.has_write_fault() || router.is_congested(&received.write))
+    {
+        let lookup = router.look_up_key(&gateway.writes, identity, start_time + RECEIPT_TIMEOUT);
+        received.write.holder_key_state = Box::pin(lookup).await;
     }
     if received.write.allow_late {
         Box::pin(gateway.writes.commit_missing_rounds(&received.write, received.body.len())).await;
@@ -165,7 +191,7 @@ async fn wait_for_response(
     if let Some(loss) = faults.as_ref().and_then(|faults| faults.early_loss) {
         return Ok(Box::pin(lose_response(gateway, traced, loss, start_time, None)).await);
     }
-    let saved = traced.request.wait_for(pin!(wait_for_commit(admission))).await?;
+    let saved = traced.request.wait_for(pin!(wait_for_commit(admission, start_time))).await?;
     traced.set_saved(saved);
     if let Some((fault_id, delay)) = faults.as_ref().and_then(|faults| faults.receipt_delay) {
         traced.request.edit_response(|response| response.fault = Some(fault_id));
@@ -175,7 +201,8 @@ async fn wait_for_response(
             .wait_for(Box::pin(gateway.request_faults.delay_receipt(fault_id, delay)).as_mut())
             .await;
     }
-    if let Some(loss) = faults.and_then(|faults| gateway.request_faults.find_loss(*faults, start_time)) {
+    if let Some(loss) = faults.and_then(|faults| gateway.request_faults.find_loss(*faults, saved, start_time))
+    {
         traced.record_delay(saved, Duration::ZERO);
         return Ok(Box::pin(lose_response(gateway, traced, loss, start_time, Some(saved.receipt))).await);
     }
@@ -205,11 +232,17 @@ async fn lose_response(
     response
 }
 
-async fn wait_for_commit(admission: Admission) -> Result<SavedWrite, Problem> {
-    tokio::time::timeout(RECEIPT_TIMEOUT, admission.wait_for_commit()).await.unwrap_or_else(|_| {
-        Err(create_unknown_outcome(format!(
-            "the write was not committed within {RECEIPT_TIMEOUT:?} and may still be"
-        )))
+async fn wait_for_commit(admission: Admission, start_time: Instant) -> Result<SavedWrite, Problem> {
+    let (deadline, is_refused) = (start_time + RECEIPT_TIMEOUT, matches!(admission, Admission::Refused(_)));
+    tokio::time::timeout_at(deadline.into(), admission.wait_for_commit()).await.unwrap_or_else(|_| {
+        Err(match is_refused {
+            true => Problem::create_unavailable(format!(
+                "the answer depends on a commit, which did not occur within {RECEIPT_TIMEOUT:?}"
+            )),
+            false => create_unknown_outcome(format!(
+                "the write was not committed within {RECEIPT_TIMEOUT:?} and may still be"
+            )),
+        })
     })
 }
 

@@ -6,9 +6,11 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use axum::http::StatusCode;
+use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 use wildgate_api::{Problem, ProblemCode, Receipt};
 use wildgate_client::{SharedReceipt, WriteError};
 use wildgate_types::{Position, ProducerId, Round};
@@ -23,6 +25,8 @@ pub(crate) const MAX_UNINDEXED_WRITE_COUNT: usize = 1 << 20;
 /// By the hash of their key, and their position.
 pub(crate) type SavedRequests = BTreeMap<(ShortHash, Position), SavedRequest>;
 
+pub(crate) type WriteResult = BoxFuture<'static, Result<SavedWrite, Problem>>;
+
 #[derive(Clone)]
 pub(crate) enum Admission {
     /// A retry of a write that is saved.
@@ -31,7 +35,11 @@ pub(crate) enum Admission {
     Pending(SharedReceipt),
     New(SharedReceipt),
     /// A request fault or the `WriteRouter` admits the write, possibly later or on another gateway.
-    Deferred(Shared<BoxFuture<'static, Result<SavedWrite, Problem>>>),
+    Deferred(Shared<WriteResult>),
+    /// A retry that shares the result of a deferred write, or of one that another gateway has saved.
+    DeferredRetry(Shared<WriteResult>),
+    /// It is never saved. Its refusal waits for the commit that makes it true.
+    Refused(Shared<BoxFuture<'static, Problem>>),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -41,11 +49,36 @@ pub(crate) struct SavedWrite {
     pub is_new: bool,
 }
 
+/// What a lookup has found.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum KeyState {
+    New,
+    /// The key is queued, or saved with other records.
+    Known,
+    Saved(Receipt),
+}
+
 impl Admission {
+    /// Fails if the write is refused before the holder of the write lease has queued it. `signal` is from `admit_write`.
+    pub async fn wait_until_queued(self, signal: oneshot::Receiver<()>) -> Result<(), Problem> {
+        if matches!(self, Self::Saved(_) | Self::Pending(_) | Self::New(_)) {
+            return Ok(());
+        }
+        tokio::select! {
+            biased;
+            Ok(()) = signal => Ok(()),
+            result = self.wait_for_commit() => result.map(drop),
+        }
+    }
+
     pub async fn wait_for_commit(self) -> Result<SavedWrite, Problem> {
         let (receipt, is_new) = match self {
             Self::Saved(receipt) => return Ok(SavedWrite { receipt, is_new: false }),
             Self::Deferred(result) => return result.await,
+            Self::DeferredRetry(result) => {
+                return result.await.map(|saved| SavedWrite { is_new: false, ..saved });
+            }
+            Self::Refused(problem) => return Err(problem.await),
             Self::Pending(receipt) => (receipt, false),
             Self::New(receipt) => (receipt, true),
         };
@@ -57,20 +90,32 @@ impl Admission {
 
 #[derive(derive_more::From)]
 pub(crate) enum Refusal {
-    /// The key belongs to other records. It has their receipt, if they are saved.
+    /// The key is saved with other records, which have this receipt.
     #[from(skip)]
-    KeyReused(Option<Receipt>),
+    KeyReused(Receipt),
+    /// The key is queued with other records, which may never be saved.
+    #[from(skip)]
+    KeyQueued(SharedReceipt),
     Other(Problem),
 }
 
 impl Refusal {
-    pub fn into_problem(self, key: &str) -> Problem {
+    pub fn into_admission(self, key: String) -> Result<Admission, Problem> {
+        let describe_reuse = move |receipt| {
+            let detail = format!("Idempotency-Key {key:?} was already used with other records");
+            Problem::create_unprocessable(ProblemCode::IdempotencyKeyReused, Some(receipt), detail)
+        };
         match self {
-            Self::KeyReused(receipt) => {
-                let detail = format!("Idempotency-Key {key:?} was already used with other records");
-                Problem::create_unprocessable(ProblemCode::IdempotencyKeyReused, receipt, detail)
+            Self::KeyReused(receipt) => Err(describe_reuse(receipt)),
+            Self::KeyQueued(receipt) => {
+                let problem = receipt.wait_for_receipt().map(|receipt| {
+                    let detail =
+                        "this gateway has dropped a write with the same Idempotency-Key and other records";
+                    receipt.map_or_else(|| Problem::create_unavailable(detail), describe_reuse)
+                });
+                Ok(Admission::Refused(problem.boxed().shared()))
             }
-            Self::Other(problem) => problem,
+            Self::Other(problem) => Err(problem),
         }
     }
 }
@@ -155,14 +200,30 @@ impl WriteTable {
             Lookup::Pending { records_hash, receipt } if records_hash == identity.records_hash => {
                 Ok(Admission::Pending(receipt))
             }
-            Lookup::Pending { receipt, .. } => Err(Refusal::KeyReused(receipt.get_result().flatten())),
+            Lookup::Pending { receipt, .. } => Err(Refusal::KeyQueued(receipt)),
             Lookup::Saved(requests) => {
-                match select_saved_request(requests, identity.records_hash, write.origin) {
-                    Some(saved) if saved.identity == identity => Ok(Admission::Saved(saved.receipt)),
-                    saved => Err(Refusal::KeyReused(saved.map(|saved| saved.receipt))),
+                let saved = select_saved_request(requests, identity.records_hash, write.origin)
+                    .expect("`Lookup::Saved` is not empty");
+                match saved.identity == identity {
+                    true => Ok(Admission::Saved(saved.receipt)),
+                    false => Err(Refusal::KeyReused(saved.receipt)),
                 }
             }
         }
+    }
+
+    /// What `admit_write` would find for an attempt through gateway `origin`.
+    pub fn get_key_state(&self, identity: RequestIdentity, origin: ProducerId) -> Result<KeyState, Problem> {
+        let receipt = match self.look_up_key(identity.key_hash)? {
+            Lookup::New(_) => return Ok(KeyState::New),
+            Lookup::Pending { records_hash, receipt } => {
+                receipt.get_result().flatten().filter(|_| records_hash == identity.records_hash)
+            }
+            Lookup::Saved(requests) => select_saved_request(requests, identity.records_hash, origin)
+                .filter(|saved| saved.identity == identity)
+                .map(|saved| saved.receipt),
+        };
+        Ok(receipt.map_or(KeyState::Known, KeyState::Saved))
     }
 
     pub fn contains_key(&self, key_hash: ShortHash) -> Result<bool, Problem> {
@@ -278,11 +339,6 @@ impl TableState {
     }
 }
 
-/// Whether `problem` tells the app that no request with its key is saved.
-pub(crate) fn implies_unsaved_key(problem: &Problem) -> bool {
-    problem.status == 422 && problem.receipt.is_none()
-}
-
 pub(crate) fn create_unknown_outcome(cause: impl std::fmt::Display) -> Problem {
     Problem::new(StatusCode::GATEWAY_TIMEOUT, format!("{cause}; retry with the same Idempotency-Key"))
 }
@@ -329,7 +385,13 @@ mod tests {
                 200
             }
             Ok(_) => 202,
-            Err(refusal) => refusal.into_problem(key).status,
+            Err(refusal) => match refusal.into_admission(key.to_owned()) {
+                Ok(refused) => refused
+                    .wait_for_commit()
+                    .now_or_never()
+                    .map_or(202, |result| result.err().expect("a refused write has no receipt").status),
+                Err(problem) => problem.status,
+            },
         }
     }
 
@@ -343,7 +405,7 @@ mod tests {
         let (reply, receiver) = SharedReceipt::create_channel();
         assert_eq!(admit_write(&table, "a", "1", Some(receiver)), 202);
         let retry_write = |table: &WriteTable| ["1", "2"].map(|record| admit_write(table, "a", record, None));
-        assert_eq!(retry_write(&table), [202, 422]);
+        assert_eq!(retry_write(&table), [202, 202]);
 
         let mut update = IndexUpdate::default();
         assert!(table.take_saved_writes(&mut update, ProducerId(0), 10) && update.requests.is_empty());

@@ -46,6 +46,8 @@ thread_local! {
 tokio::task_local! {
     /// The earliest arrival, and the read, of the last byte of the request that the task handles.
     pub(crate) static REQUEST_READ_TIME: Cell<Option<(Instant, Instant)>>;
+    /// No later than the kernel's reception of that request's first byte.
+    pub(crate) static REQUEST_START_TIME: Cell<Option<Instant>>;
 }
 
 impl Heartbeat {
@@ -101,7 +103,10 @@ fn read_last_byte_arrival(socket: impl AsFd, read_time: Instant) -> Option<Insta
 /// The bytes of one read.
 struct InputChunk {
     end_offset: u64,
+    /// It includes a wait in the client's socket, under flow control.
     earliest_arrival: Instant,
+    /// It does not include that wait.
+    earliest_reception: Instant,
     /// Only the last byte's arrival can be known to be later than `earliest_arrival`.
     last_byte_arrival: Instant,
     read_time: Instant,
@@ -116,15 +121,37 @@ struct Backlog {
     is_drained: bool,
     /// Until then, the client may send bytes that a closed receive window has held.
     flow_control_end: Option<Instant>,
+    /// The kernel has received the unread input after this time.
+    reception_time: Instant,
+    /// The next `reception_time`, and the number of bytes that the socket still has from before it.
+    next_reception: Option<(Instant, usize)>,
 }
 
 impl Backlog {
     fn new(start_time: Instant) -> Self {
-        Self { start_time, byte_count: 0, is_drained: false, flow_control_end: None }
+        Self {
+            start_time,
+            byte_count: 0,
+            is_drained: false,
+            flow_control_end: None,
+            reception_time: start_time,
+            next_reception: None,
+        }
     }
 
     fn may_hold_input(&self, time: Instant) -> bool {
         !self.is_drained || self.flow_control_end.is_some_and(|end_time| time < end_time)
+    }
+
+    /// After a read of `byte_count` bytes, all input but the socket's `queued_count` bytes is received after `time`.
+    fn advance_reception(&mut self, byte_count: usize, queued_count: usize, time: Instant) {
+        self.next_reception = match self.next_reception {
+            Some((next_time, count)) if count > byte_count => Some((next_time, count - byte_count)),
+            next => {
+                self.reception_time = next.map_or(self.reception_time, |(next_time, _)| next_time);
+                Some((time, queued_count))
+            }
+        };
     }
 
     fn record_read(&mut self, byte_count: usize, is_drained: bool, read_time: Instant) {
@@ -140,6 +167,8 @@ impl Backlog {
 #[derive(Default)]
 pub(crate) struct InputTimes {
     chunks: VecDeque<InputChunk>,
+    /// Of the first of `chunks`.
+    start_offset: u64,
     end_offset: u64,
     /// The end of the requests that `report_waiting_writes` has read.
     reported_offset: u64,
@@ -174,6 +203,15 @@ impl InputTimes {
         self.backlog.as_ref().map_or(earliest_arrival, |backlog| backlog.start_time)
     }
 
+    /// Call it after the first read of `socket`. Its bytes may have waited in the listen queue since the handshake.
+    pub fn record_handshake(&mut self, socket: impl AsFd) {
+        if let Some(chunk) = self.chunks.front_mut()
+            && let Some(age) = read_connection_age(&socket.as_fd())
+        {
+            chunk.earliest_reception = chunk.earliest_reception.min(chunk.read_time - age);
+        }
+    }
+
     /// Call it in the connection's task, before a read. That can open the receive window, and the bytes that then
     /// arrive reset the kernel's time.
     pub fn prepare_read(&mut self, socket: impl AsFd) {
@@ -201,8 +239,15 @@ impl InputTimes {
             earliest_arrival = earliest_arrival.min(queued_time);
             self.backlog = (earliest_arrival < read_time).then(|| Backlog::new(earliest_arrival));
         }
+        let mut earliest_reception = earliest_arrival;
         if let Some(backlog) = &mut self.backlog {
-            let is_drained = byte_count < capacity || ioctl_fionread(&socket) == Ok(0);
+            let queued_count = match byte_count < capacity {
+                true => 0,
+                false => ioctl_fionread(&socket).map_or(usize::MAX, |count| count as usize),
+            };
+            earliest_reception = earliest_reception.max(backlog.reception_time);
+            backlog.advance_reception(byte_count, queued_count, find_earliest_arrival(read_time));
+            let is_drained = queued_count == 0;
             backlog.record_read(byte_count, is_drained, read_time);
             self.unread_gap.take_if(|_| is_drained);
         }
@@ -214,10 +259,14 @@ impl InputTimes {
         };
         self.end_offset += byte_count as u64;
         let merged = (self.chunks.len() == MAX_CHUNK_COUNT).then(|| self.chunks.pop_back()).flatten();
-        let earliest_arrival = merged.map_or(earliest_arrival, |chunk| chunk.earliest_arrival);
+        let (earliest_arrival, earliest_reception) = merged
+            .map_or((earliest_arrival, earliest_reception), |chunk| {
+                (chunk.earliest_arrival, chunk.earliest_reception)
+            });
         self.chunks.push_back(InputChunk {
             end_offset: self.end_offset,
             earliest_arrival,
+            earliest_reception,
             last_byte_arrival,
             read_time,
         });
@@ -251,8 +300,23 @@ impl InputTimes {
     /// Sets `REQUEST_READ_TIME` for a request that precedes the last `unconsumed_count` bytes.
     pub fn consume_input(&mut self, unconsumed_count: usize) {
         let offset = self.end_offset - unconsumed_count as u64;
-        self.chunks.drain(..self.chunks.partition_point(|chunk| chunk.end_offset < offset));
+        let consumed = self.chunks.drain(..self.chunks.partition_point(|chunk| chunk.end_offset < offset));
+        self.start_offset = consumed.last().map_or(self.start_offset, |chunk| chunk.end_offset);
         let _ = REQUEST_READ_TIME.try_with(|cell| cell.set(self.find_read_time(offset)));
+    }
+
+    /// Sets `REQUEST_START_TIME` for a request that starts with the last `unconsumed_count` bytes. If hyper has already
+    /// consumed their chunk, the time from `end_request` stays.
+    pub fn start_request(&self, unconsumed_count: usize) {
+        let offset = self.end_offset - unconsumed_count as u64;
+        if offset >= self.start_offset {
+            set_start_time(self.chunks.iter().find(|chunk| chunk.end_offset > offset));
+        }
+    }
+
+    /// hyper may start the next request by itself, in the chunk that it has consumed last.
+    pub fn end_request(&self) {
+        set_start_time(self.chunks.front());
     }
 
     /// Runs `action` with the `REQUEST_READ_TIME` of such a request, which stays unconsumed.
@@ -280,6 +344,18 @@ impl InputTimes {
     pub fn mark_input_reported(&mut self, unreported_count: usize) {
         self.reported_offset = self.end_offset - unreported_count as u64;
     }
+}
+
+fn set_start_time(chunk: Option<&InputChunk>) {
+    let _ = REQUEST_START_TIME.try_with(|cell| cell.set(chunk.map(|chunk| chunk.earliest_reception)));
+}
+
+/// The longest time since the kernel can have received the first byte of the calling handler's request. It costs a
+/// system call, which finds a wait that this thread has not seen, as in the listen queue of an earlier process.
+pub fn measure_request_age() -> Duration {
+    let start_time = REQUEST_START_TIME.try_with(Cell::get).ok().flatten();
+    let age = start_time.map_or(Duration::ZERO, |time| time.elapsed());
+    age.max(read_socket_wait().unwrap_or_default()) + MIN_SUSPENSION_DURATION
 }
 
 /// Bounds the arrival of the calling handler's request. Call it after reading the body. `reads_socket` costs a system

@@ -111,6 +111,9 @@ pub(crate) async fn serve_connection<Answer: Future<Output = Response>>(
             connection.input.len(),
             MAX_CONNECTION_BUFFER_BYTES,
         );
+        if plain_path.is_some() {
+            connection.input_times.record_handshake(&connection.stream);
+        }
     }
     let plain_path = plain_path.filter(|_| admission == ConnectionAdmission::Accepted);
     loop {
@@ -172,6 +175,7 @@ impl Connection<'_> {
         if self.input.is_empty() && !self.read_until(1, IDLE_TIMEOUT).await? {
             return Err(ConnectionEnd::Closed);
         }
+        self.input_times.start_request(self.input.len());
         let report_input = |input: &[u8], times: &mut InputTimes| {
             if let Some(path) = plain_path {
                 report_waiting_writes(input, times, path, answer);

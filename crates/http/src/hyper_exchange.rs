@@ -81,7 +81,7 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
     answer: &impl Fn(Request<Body>) -> Answer,
 ) -> Result<(), ConnectionEnd> {
     let (progress, is_accepted) = (SharedProgress::default(), admission == ConnectionAdmission::Accepted);
-    let budget = Mutex::new(budget);
+    let (budget, input) = (Mutex::new(budget), Mutex::new(input));
     let service = service_fn(|request: Request<Incoming>| {
         *progress.lock() = ExchangeProgress {
             has_request: true,
@@ -93,6 +93,7 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
         };
         let request = request.map(|body| Body::new(RequestBody { body, progress: progress.clone() }));
         answer(request).map(|response| {
+            input.lock().times.end_request();
             progress.lock().has_response = true;
             progress.lock().is_persistent &= is_persistent(response.headers());
             let stream_budget = response.extensions().get().map(|StreamBudget(budget)| budget);
@@ -106,7 +107,6 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
             )
         })
     });
-    let input = Mutex::new(input);
     let (disconnect, mut stall) = (Mutex::new(disconnect), StallDetector::new(stream));
     let mut connection = http1::Builder::new()
         .half_close(true)

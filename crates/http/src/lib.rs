@@ -21,7 +21,7 @@ mod thread_pool;
 mod truncation;
 mod waiting_writes;
 
-pub use arrival::{detect_suspensions, measure_arrival};
+pub use arrival::{detect_suspensions, measure_arrival, measure_request_age};
 pub use backlog::LISTEN_BACKLOG;
 pub use budget::{ResponseBudget, StreamBudget};
 pub use connection::create_connection_reset;

@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wildgate_transport::{read_receive_idle_time, read_send_idle_time};
 
-use crate::arrival::REQUEST_READ_TIME;
+use crate::arrival::{REQUEST_READ_TIME, REQUEST_START_TIME};
 use crate::backlog::{BacklogLimiter, LISTEN_BACKLOG, MAX_PROMPT_WAIT};
 use crate::connection::{ConnectionAdmission, configure_socket};
 use crate::half_close::{CLOSE_STATE, CloseState};
@@ -156,7 +156,7 @@ fn spawn_connection<Task: Future<Output = Option<TcpStream>> + Send + 'static>(
         let descriptor = stream.as_raw_fd();
         let task = SOCKET_DESCRIPTOR
             .scope(descriptor, serve(stream, ConnectionAdmission::Accepted, placement.clone()));
-        let task = REQUEST_READ_TIME.scope(None.into(), task);
+        let task = REQUEST_READ_TIME.scope(None.into(), REQUEST_START_TIME.scope(None.into(), task));
         let task =
             CONNECTION_LOAD.scope(placement.load.clone(), CLOSE_STATE.scope(CloseState::default(), task));
         let Some(stream) = CONNECTION_INDEX.scope(placement.connection_index, task).await else {

@@ -13,7 +13,7 @@ use wildgate_types::{Genesis, Height, Position, Round};
 use crate::endpoint::HttpEndpoint;
 use crate::gateways::GatewayPool;
 use crate::retry::Deadline;
-use crate::write::UnresolvedRounds;
+use crate::write::{IncompleteLoads, UnresolvedRounds};
 use crate::{Error, RecordStream, SavedRecord};
 
 /// Below the timeout of an attempt.
@@ -24,6 +24,7 @@ const MAX_DRAW_WAIT: Duration = Duration::from_secs(5);
 pub struct Client {
     pub(crate) endpoint: HttpEndpoint,
     pub(crate) unresolved_rounds: UnresolvedRounds,
+    pub(crate) incomplete_loads: IncompleteLoads,
     /// Empty, or query parameters that each start with `&`.
     filter_query: Arc<str>,
 }
@@ -50,6 +51,7 @@ impl Client {
         Ok(Self {
             endpoint: HttpEndpoint::new(url)?,
             unresolved_rounds: UnresolvedRounds::default(),
+            incomplete_loads: IncompleteLoads::default(),
             filter_query: Arc::default(),
         })
     }

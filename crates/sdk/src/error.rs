@@ -40,8 +40,7 @@ pub enum Error {
     #[error("{}{}", describe_attempts(url, *timeout, write.is_some(), source), describe_write(write.as_ref(), source))]
     RetryTimeout { url: String, timeout: Duration, write: Option<WriteIdentity>, source: Box<Error> },
     /// `submit_in_batches` saved its first `saved_count` records. See [`Error::get_unresolved_write`] for the others.
-    /// The count is a lower bound: an earlier call with the same key and other records may have saved more.
-    #[error("at least the first {saved_count} records are saved")]
+    #[error("the first {saved_count} records are saved")]
     PartialWrite { receipts: Vec<Receipt>, saved_count: usize, source: Box<Error> },
     /// The `source` of a `RetryTimeout`.
     #[error("the receipt has record_count {0}, which is not that of the request")]
@@ -78,7 +77,7 @@ fn describe_attempts(url: &str, timeout: Duration, has_write: bool, source: &Err
 fn describe_write(write: Option<&WriteIdentity>, source: &Error) -> String {
     let Some(WriteIdentity { idempotency_key, round }) = write else { return String::new() };
     let round = round.map(|round| format!(" and round {round}")).unwrap_or_default();
-    if matches!(source, Error::Problem(problem) if problem.code == Some(ProblemCode::RetryWindowExpired)) {
+    if source.is_retry_window_expired() {
         return format!(
             "; the retry window has expired, so a repeat with the idempotency key {idempotency_key:?} could save it twice"
         );
@@ -104,6 +103,18 @@ impl Error {
             }
             Self::Batch(error) => error.get_unresolved_write(),
             _ => None,
+        }
+    }
+
+    /// Whether the network may have forgotten the write's key, so that the write must not be repeated.
+    pub fn is_retry_window_expired(&self) -> bool {
+        match self {
+            Self::Problem(problem) => problem.code == Some(ProblemCode::RetryWindowExpired),
+            Self::RetryTimeout { source, .. }
+            | Self::PartialWrite { source, .. }
+            | Self::UnresolvedBatch { source, .. } => source.is_retry_window_expired(),
+            Self::Batch(error) => error.is_retry_window_expired(),
+            _ => false,
         }
     }
 
@@ -154,6 +165,12 @@ impl Error {
         let Self::Problem(problem) = self else { return false };
         problem.code.is_some_and(|code| code != ProblemCode::RetryWindowExpired)
             || CONTENT_REFUSAL_PREFIXES.iter().any(|prefix| problem.detail.starts_with(prefix))
+    }
+
+    /// Whether the gateway refused the records after a lookup of their key. It reads no oversized body.
+    pub(crate) fn is_key_checked(&self) -> bool {
+        matches!(self, Self::Problem(problem) if !problem.detail.starts_with("the request body has "))
+            && self.is_content_refused()
     }
 
     /// Makes the record index in a request's error relative to the whole input.

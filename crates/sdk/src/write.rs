@@ -27,6 +27,9 @@ const MAX_BATCH_BYTES: usize = 4 << 20;
 /// the first such attempt.
 pub(crate) type UnresolvedRounds = Arc<Mutex<HashMap<String, (Option<Round>, Instant)>>>;
 
+/// By the key of each incomplete `submit_batches`: its first start, and how many of its records are confirmed.
+pub(crate) type IncompleteLoads = Arc<Mutex<HashMap<String, (Instant, usize)>>>;
+
 /// What makes a repeated call the same write. [`Error::get_unresolved_write`] returns it after an unknown outcome.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WriteIdentity {
@@ -90,6 +93,8 @@ struct Write<'a> {
     /// `None` if the caller has encoded the body.
     record_count: Option<usize>,
     draw_round: Option<Round>,
+    /// The start of an earlier call that got a receipt for the request.
+    confirmed_call_time: Option<Instant>,
     /// An attempt may be saved. It stays set if a concurrent call's receipt removes `key` from `UnresolvedRounds`.
     is_unresolved: AtomicBool,
 }
@@ -120,7 +125,15 @@ impl<'a> Write<'a> {
                 format!("the request body has {} bytes; the limit is {MAX_REQUEST_BYTES}", body.len());
             return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, detail).into());
         }
-        Ok(Self { key, body, record_count: None, key_history, draw_round: None, is_unresolved: false.into() })
+        Ok(Self {
+            key,
+            body,
+            record_count: None,
+            key_history,
+            draw_round: None,
+            confirmed_call_time: None,
+            is_unresolved: false.into(),
+        })
     }
 
     fn from_records(
@@ -180,7 +193,7 @@ impl Client {
     }
 
     /// A repeated call with the same `key` and all the same `records` saves only the remaining ones.
-    /// A failure after the first request is an [`Error::PartialWrite`].
+    /// A failure after the first request is an [`Error::PartialWrite`], unless the key was used with other records.
     pub async fn submit_in_batches_with_key(
         &self,
         key: &str,
@@ -196,6 +209,8 @@ impl Client {
         records: impl IntoIterator<Item = Record>,
     ) -> Result<Vec<Receipt>, Error> {
         let (mut receipts, mut saved_count) = (Vec::new(), 0);
+        let load = self.incomplete_loads.lock().get(key).copied();
+        let (first_time, confirmed_count) = load.unwrap_or((Instant::now(), 0));
         let submit_requests = async {
             let (mut batch, mut byte_count) = (Vec::new(), 0);
             let mut encoded_records =
@@ -210,16 +225,34 @@ impl Client {
                     } else {
                         derive_request_key(key, saved_count as u64)
                     };
-                    receipts.push(self.submit_encoded_records(&request_key, key_history, &batch).await?);
+                    let write = Write {
+                        confirmed_call_time: (saved_count < confirmed_count).then_some(first_time),
+                        ..Write::from_records(&request_key, key_history, &batch)?
+                    };
+                    receipts.push(self.submit_write(&write).await?);
                     saved_count += std::mem::take(&mut batch).len();
+                    let load = (first_time, saved_count.max(confirmed_count));
+                    self.incomplete_loads.lock().insert(key.to_owned(), load);
                     byte_count = 0;
                 }
             }
             Ok::<_, Error>(())
         };
         let error = match submit_requests.await {
-            Ok(()) => return Ok(receipts),
-            Err(error) if error.get_unresolved_write().is_some() => error.with_write(self, key, None),
+            Ok(()) => {
+                self.incomplete_loads.lock().remove(key);
+                return Ok(receipts);
+            }
+            // An earlier call has saved an unknown number of the remaining records.
+            Err(Error::Problem(problem)) if problem.code == Some(ProblemCode::IdempotencyKeyReused) => {
+                return Err(problem.into());
+            }
+            Err(error)
+                if error.get_unresolved_write().is_some()
+                    || (key_history != KeyHistory::Unused && saved_count > 0 && !error.is_key_checked()) =>
+            {
+                error.with_write(self, key, None)
+            }
             Err(error) => error.offset_record_index(saved_count),
         };
         Err(if saved_count == 0 {
@@ -396,7 +429,9 @@ impl Client {
             .endpoint
             .build_request(server, Method::POST, path)
             .header(IDEMPOTENCY_KEY_HEADER, key.as_bytes());
-        if let Some((_, first_time)) = self.unresolved_rounds.lock().get(key) {
+        if let Some(first_time) =
+            write.confirmed_call_time.or_else(|| Some(self.unresolved_rounds.lock().get(key)?.1))
+        {
             request = request.header("wildgate-retry-age", first_time.elapsed().as_millis().to_string());
         }
         if let Some(seen_height) = call.seen_height {

@@ -48,11 +48,10 @@ public sealed class UnknownOutcomeException(string idempotencyKey, Exception inn
 
 /// <summary><see cref="WildgateClient.SubmitInBatchesAsync"/> saved its first records, and then failed with the inner exception.</summary>
 public sealed class PartialWriteException(IReadOnlyList<Receipt> receipts, long savedCount, Exception innerException)
-    : WildgateException($"at least the first {savedCount} records are saved, and this call saved no other: {innerException.Message}", innerException)
+    : WildgateException($"only the first {savedCount} records are saved: {innerException.Message}", innerException)
 {
     public IReadOnlyList<Receipt> Receipts { get; } = receipts;
 
-    /// <summary>A lower bound: an earlier call with the same key and other records may have saved more.</summary>
     public long SavedCount { get; } = savedCount;
 }
 

@@ -22,6 +22,9 @@ internal sealed partial class Writer(GatewayPool gateways, TimeSpan timeout)
     // When the first such attempt of each of those keys started.
     private readonly ConcurrentDictionary<string, long> unresolvedTimestamps = new();
 
+    // By the key of each incomplete `SubmitBatchesAsync`: its first start, and how many of its records are confirmed.
+    private readonly ConcurrentDictionary<string, (long, long)> incompleteLoads = new();
+
     // The start of the `detail` with which the gateway refuses one record of a request.
     [GeneratedRegex(@"\Arecords\[([0-9]{1,9})\]")]
     private static partial Regex RecordIndexPattern { get; }
@@ -41,24 +44,30 @@ internal sealed partial class Writer(GatewayPool gateways, TimeSpan timeout)
         var key = SelectKey(idempotencyKey);
         List<Receipt> receipts = [];
         long savedCount = 0;
+        var (firstTimestamp, confirmedCount) = incompleteLoads.GetValueOrDefault(key.Text, (Stopwatch.GetTimestamp(), 0));
         try
         {
             foreach (var batch in SplitBatches(records))
             {
                 var call = StartCall(savedCount == 0 ? key : key with { Text = DeriveRequestKey(key.Text, savedCount) }, isResend: false, operation: null);
+                call = call with { ConfirmedCallTimestamp = savedCount < confirmedCount ? firstTimestamp : null };
                 receipts.Add(await SubmitRequestAsync(batch, call, allowLate: false, null, cancellationToken).ConfigureAwait(false));
                 savedCount += batch.Count;
+                incompleteLoads[key.Text] = (firstTimestamp, Math.Max(savedCount, confirmedCount));
             }
+            incompleteLoads.TryRemove(key.Text, out _);
             return receipts;
         }
         catch (Exception error) when (!(error is OperationCanceledException && cancellationToken.IsCancellationRequested))
         {
             // `records` may have thrown `error` before the resend of an earlier call's request.
-            if (error is UnknownOutcomeException || (key.IsFromCaller && !IsContentRefused(error)))
+            var isDefinite = savedCount > 0 ? IsKeyChecked(error) : IsContentRefused(error);
+            if (error is UnknownOutcomeException || (key.IsFromCaller && !isDefinite))
             {
                 throw new UnknownOutcomeException(key.Text, (error as UnknownOutcomeException)?.InnerException ?? error) { Receipts = receipts };
             }
-            if (savedCount == 0)
+            // After a reused key, an earlier call has saved an unknown number of the remaining records.
+            if (savedCount == 0 || error is ApiException { Code: KeyReused })
             {
                 throw;
             }
@@ -151,7 +160,8 @@ internal sealed partial class Writer(GatewayPool gateways, TimeSpan timeout)
         {
             isResend |= unresolvedRounds.ContainsKey(key);
             var startTimestamp = Stopwatch.GetTimestamp();
-            var retryAge = unresolvedTimestamps.TryGetValue(key, out var firstTimestamp) ? $"{(long)Stopwatch.GetElapsedTime(firstTimestamp).TotalMilliseconds}" : null;
+            var firstTimestamp = call.ConfirmedCallTimestamp ?? (unresolvedTimestamps.TryGetValue(key, out var timestamp) ? timestamp : null);
+            var retryAge = firstTimestamp is null ? null : $"{(long)Stopwatch.GetElapsedTime(firstTimestamp.Value).TotalMilliseconds}";
             Request request = new(HttpMethod.Post, isResend ? "/v1/records?allow_late=true" : "/v1/records", body, call.BuildHeaders(retryAge));
             try
             {
@@ -243,6 +253,10 @@ internal sealed partial class Writer(GatewayPool gateways, TimeSpan timeout)
     private static bool IsContentRefused(Exception error) =>
         error is ApiException refusal && (refusal.Code is RoundDue or KeyReused || ContentRefusalPattern.IsMatch(refusal.Detail));
 
+    /// <summary>Whether the gateway refused the records after a lookup of their key. It reads no oversized body.</summary>
+    private static bool IsKeyChecked(Exception error) =>
+        IsContentRefused(error) && !((ApiException)error).Detail.StartsWith("the request body has ", StringComparison.Ordinal);
+
     private static ApiException ShiftRecordIndex(ApiException error, long offset)
     {
         var detail = RecordIndexPattern.Replace(error.Detail, match => $"records[{offset + int.Parse(match.Groups[1].Value, CultureInfo.InvariantCulture)}]");
@@ -255,6 +269,9 @@ internal sealed partial class Writer(GatewayPool gateways, TimeSpan timeout)
     /// <summary>What all attempts of one call share. <c>SeenHeight</c> is null if the call repeats an earlier one.</summary>
     private sealed record Call(IdempotencyKey Key, Deadline Deadline, long? SeenHeight, string? Operation)
     {
+        /// <summary>The start of an earlier call that got a receipt for the request.</summary>
+        public long? ConfirmedCallTimestamp { get; init; }
+
         public (string, string?)[] BuildHeaders(string? retryAge) =>
         [
             ("Idempotency-Key", Key.Text),

@@ -61,19 +61,13 @@ export class UnknownOutcomeError extends TimeoutError {
   }
 }
 
-/**
- * `submitInBatches` saved its first `savedCount` records, with `receipts`, and then failed with `cause`.
- * The count is a lower bound: an earlier call with the same key and other records may have saved more.
- */
+/** `submitInBatches` saved its first `savedCount` records, with `receipts`, and then failed with `cause`. */
 export class PartialWriteError extends WildgateError {
   constructor(
     readonly receipts: Receipt[],
     readonly savedCount: number,
     cause: unknown,
   ) {
-    super(
-      `at least the first ${savedCount} records are saved, and this call saved no other: ${String(cause)}`,
-      { cause },
-    );
+    super(`only the first ${savedCount} records are saved: ${String(cause)}`, { cause });
   }
 }

@@ -54,6 +54,8 @@ interface Call {
 interface RequestOptions extends WriteOptions {
   /** Whether the SDK has generated `idempotencyKey`. Under any other, another process may have saved the write. */
   isKeyGenerated?: boolean;
+  /** The start of an earlier call that got a receipt for the request. */
+  confirmedCallTime?: number;
 }
 
 export function encodeRecord(record: LogRecord): string {
@@ -122,6 +124,11 @@ function isContentRefused(error: unknown): boolean {
   );
 }
 
+/** Whether the gateway refused the records after a lookup of their key. It reads no oversized body. */
+function isKeyChecked(error: unknown): boolean {
+  return isContentRefused(error) && !(error as ApiError).detail.startsWith("the request body has ");
+}
+
 /** Makes the record index in a request's error relative to the whole input. */
 function offsetRecordIndex(error: unknown, offset: number): unknown {
   if (!(error instanceof ApiError && RECORD_INDEX_PATTERN.test(error.detail))) return error;
@@ -143,6 +150,8 @@ export class Writer {
   readonly #unresolvedRounds = new Map<string, number | undefined>();
   /** When the first such attempt of each of those keys started. */
   readonly #unresolvedTimes = new Map<string, number>();
+  /** By the key of each incomplete `submitBatches`: its first start, and how many of its records are confirmed. */
+  readonly #incompleteLoads = new Map<string, [number, number]>();
 
   constructor(gateways: GatewayPool) {
     this.#gateways = gateways;
@@ -180,7 +189,8 @@ export class Writer {
     const isResend = () => options.allowLate || (isUnresolved ||= this.#unresolvedRounds.has(key));
     const sendAttempt = async (endpoint: Endpoint, timeoutMs: number) => {
       const headers: Record<string, string> = { "idempotency-key": key, ...call.buildHeaders() };
-      const [startTime, firstTime] = [performance.now(), this.#unresolvedTimes.get(key)];
+      const startTime = performance.now();
+      const firstTime = options.confirmedCallTime ?? this.#unresolvedTimes.get(key);
       if (firstTime !== undefined) headers["wildgate-retry-age"] = String(Math.floor(startTime - firstTime));
       try {
         const path = isResend() ? "/v1/records?allow_late=true" : "/v1/records";
@@ -222,23 +232,30 @@ export class Writer {
     const receipts: Receipt[] = [];
     let savedCount = 0;
     let idempotencyKey = key;
+    const [firstTime, confirmedCount] = this.#incompleteLoads.get(key) ?? [performance.now(), 0];
     try {
       for (const batch of encodeBatches(records)) {
-        const options = { idempotencyKey, isKeyGenerated };
+        const confirmedCallTime = savedCount < confirmedCount ? firstTime : undefined;
+        const options = { idempotencyKey, isKeyGenerated, confirmedCallTime };
         receipts.push(await this.submitRequest(batch, options, this.startCall(timeoutMs, options)));
         savedCount += batch.length;
+        this.#incompleteLoads.set(key, [firstTime, Math.max(savedCount, confirmedCount)]);
         idempotencyKey = deriveRequestKey(key, savedCount);
       }
     } catch (error) {
       // `records` may have thrown `error` before the resend of an earlier call's request.
-      if (error instanceof UnknownOutcomeError || (!isKeyGenerated && !isContentRefused(error))) {
+      const isDefinite = savedCount > 0 ? isKeyChecked(error) : isContentRefused(error);
+      if (error instanceof UnknownOutcomeError || (!isKeyGenerated && !isDefinite)) {
         const thrown = error instanceof UnknownOutcomeError ? error.cause : error;
         const cause = thrown instanceof Error ? thrown : new Error(inspect(thrown));
         throw Object.assign(new UnknownOutcomeError(key, cause), { receipts });
       }
-      if (savedCount === 0) throw error;
+      // After a reused key, an earlier call has saved an unknown number of the remaining records.
+      const isKeyReused = error instanceof ApiError && error.code === "idempotency_key_reused";
+      if (savedCount === 0 || isKeyReused) throw error;
       throw new PartialWriteError(receipts, savedCount, offsetRecordIndex(error, savedCount));
     }
+    this.#incompleteLoads.delete(key);
     return receipts;
   }
 

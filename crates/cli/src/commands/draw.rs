@@ -95,7 +95,9 @@ async fn submit_draw(client: &Client, arguments: &Arguments) -> Result<Position>
 }
 
 fn describe_retry(error: wildgate_sdk::Error) -> anyhow::Error {
-    let Some(WriteIdentity { idempotency_key, round }) = error.get_unresolved_write() else {
+    let Some(WriteIdentity { idempotency_key, round }) =
+        error.get_unresolved_write().filter(|_| !error.is_retry_window_expired())
+    else {
         return error.into();
     };
     let key = shlex::try_quote(idempotency_key).unwrap_or_default();

@@ -163,12 +163,16 @@ async fn assemble_resent_request(
 fn describe_failure(error: wildgate_sdk::Error, key: &str, first_line: u64, last_line: u64) -> anyhow::Error {
     let lines = format!("lines {first_line} to {last_line}");
     match error {
+        wildgate_sdk::Error::RetryTimeout { source, .. } if source.is_retry_window_expired() => {
+            anyhow!(source)
+                .context(format!("{lines} may be saved, and a repeat of the command could save them twice"))
+        }
         // The SDK's own message has the key of the request, not that of the command.
         wildgate_sdk::Error::RetryTimeout { source, .. } => {
             let key = shlex::try_quote(key).unwrap_or_default();
             anyhow!(source).context(format!(
                 "{lines} got no receipt and may still be saved; repeat the command with the same input and \
-                 `--idempotency-key={key} --resume={first_line}-{last_line}`"
+                 `--idempotency-key={key} --resume={first_line}-{last_line}` (with `retain`, within the retry window)"
             ))
         }
         error => anyhow!(error).context(lines),

@@ -10,10 +10,10 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::stream::{self, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
-use wildgate_api::{Problem, Receipt};
+use wildgate_api::Problem;
 use wildgate_client::LeaseState;
 use wildgate_http::require_control_token;
 use wildgate_payload::Record;
@@ -21,12 +21,13 @@ use wildgate_types::limits::MAX_REQUEST_BYTES;
 use wildgate_types::{Height, ProducerId};
 
 use crate::admission::{ParsedWrite, WriteAdmitter};
-use crate::identity::ShortHash;
-use crate::retention::KeyDeadline;
-use crate::write_table::{Admission, SavedWrite, implies_unsaved_key};
+use crate::attempt_age::AttemptAge;
+use crate::identity::{RequestIdentity, ShortHash};
+use crate::write_table::{Admission, KeyState, SavedWrite};
 
 pub(super) const STATUS_PATH: &str = "/internal/lease";
-/// Takes a `ForwardedBatch` in Borsh. The response has one JSON line per write, `[INDEX, ForwardOutcome]`, as each is decided.
+/// Takes the sender's `ProducerId` and then each `ForwardedWrite`, in Borsh. The response has one JSON line per outcome,
+/// `[INDEX, ForwardOutcome]`, as soon as it is known.
 pub(super) const WRITES_PATH: &str = "/internal/writes";
 /// A batch takes further writes while it is smaller. A larger body is parsed off the threads that send receipts.
 pub(super) const TARGET_BATCH_BYTES: usize = 1 << 20;
@@ -38,52 +39,35 @@ pub(super) struct HolderStatus {
     pub height: Height,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) enum ForwardMode {
+/// `Text` is that of a record.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) enum ForwardedWrite<Text> {
     Save {
+        idempotency_key: Option<String>,
+        records: Vec<Text>,
         allow_late: bool,
+        age: AttemptAge,
+        /// Whether `ForwardOutcome::Queued` precedes the result.
+        reports_queuing: bool,
     },
-    /// Answers a retry, and saves no new key.
-    RetryOnly,
-    /// Only tells whether the key is known. The write has no records.
-    LookUp,
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct ForwardedWrite {
-    pub mode: ForwardMode,
-    pub idempotency_key: Option<String>,
-    pub records: Vec<Vec<u8>>,
-    pub key_deadline: KeyDeadline,
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct ForwardedBatch {
-    pub origin: ProducerId,
-    pub writes: Vec<ForwardedWrite>,
+    /// Answers a retry. A new key gets `refusal`, which is a `Problem` in JSON.
+    RetryOnly { idempotency_key: String, records_hash: ShortHash, age: AttemptAge, refusal: String },
+    /// It waits for no commit.
+    LookUp(RequestIdentity),
 }
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum ForwardOutcome {
-    Saved(SavedWrite),
-    KnownKey,
-    NewKey,
-    Failed(Problem),
+    Queued,
+    Decided(Result<SavedWrite, Problem>),
+    /// A 503 of a gateway that does not serve the lease, which decides nothing.
+    Unavailable(Problem),
+    Found(KeyState),
 }
 
-impl ForwardOutcome {
-    fn implies_unsaved_key(&self) -> bool {
-        matches!(self, Self::NewKey) || matches!(self, Self::Failed(problem) if implies_unsaved_key(problem))
-    }
-
-    /// The receipt that the app gets, also in the refusal of a reused key.
-    pub fn get_receipt(&self) -> Option<Receipt> {
-        match self {
-            Self::Saved(saved) => Some(saved.receipt),
-            Self::Failed(problem) => problem.receipt,
-            Self::KnownKey | Self::NewKey => None,
-        }
-    }
+enum HolderTask {
+    Admit { write: ParsedWrite, reports_queuing: bool },
+    LookUp(RequestIdentity, ProducerId),
 }
 
 pub(crate) fn build_router(admitter: Arc<WriteAdmitter>, control_token: Option<&str>) -> Router {
@@ -112,30 +96,26 @@ async fn post_writes(State(admitter): State<Arc<WriteAdmitter>>, body: Bytes) ->
             .await
             .expect("the runtime outlives its requests")?
     };
-    let admit_write = |(index, (mode, write)): (usize, (_, ParsedWrite))| {
-        let has_key = write.identity.is_some() && mode != ForwardMode::LookUp;
-        let lease_generation = admitter.get_revocable_generation().filter(|_| has_key);
-        let admission = admit_forwarded_write(&admitter, mode, write);
-        let admitter = admitter.clone();
-        async move {
-            let outcome = match admission {
-                Ok(admission) => admission
-                    .wait_for_commit()
-                    .await
-                    .map_or_else(ForwardOutcome::Failed, ForwardOutcome::Saved),
-                Err(outcome) => outcome,
-            };
-            if let Some(generation) = lease_generation
-                && outcome.implies_unsaved_key()
-                && let Err(problem) = Box::pin(admitter.confirm_lease(generation)).await
-            {
-                return (index, ForwardOutcome::Failed(problem));
+    let (mut immediate_outcomes, results) = (Vec::new(), FuturesUnordered::new());
+    for (index, task) in writes.into_iter().enumerate() {
+        let outcome = match task {
+            HolderTask::LookUp(identity, origin) => {
+                look_up_key(&admitter, identity, origin).map(|state| Some(ForwardOutcome::Found(state)))
             }
-            (index, outcome)
-        }
-    };
-    let outcomes: FuturesUnordered<_> = writes.into_iter().enumerate().map(admit_write).collect();
-    let chunk_size = outcomes.len().max(1);
+            HolderTask::Admit { write, reports_queuing } => admit_write(&admitter, write).map(|admission| {
+                let is_queued = matches!(admission, Admission::New(_) | Admission::Pending(_));
+                let admitter = admitter.clone();
+                results.push(
+                    admission.wait_for_commit().map(move |result| (index, convert_result(&admitter, result))),
+                );
+                (reports_queuing && is_queued).then_some(ForwardOutcome::Queued)
+            }),
+        };
+        let outcome = outcome.unwrap_or_else(|problem| Some(convert_result(&admitter, Err(problem))));
+        immediate_outcomes.extend(outcome.map(|outcome| (index, outcome)));
+    }
+    let chunk_size = (immediate_outcomes.len() + results.len()).max(1);
+    let outcomes = stream::iter(immediate_outcomes).chain(results);
     Ok(Body::from_stream(outcomes.ready_chunks(chunk_size).map(|outcomes| {
         let mut lines = Vec::new();
         for outcome in outcomes {
@@ -146,38 +126,59 @@ async fn post_writes(State(admitter): State<Arc<WriteAdmitter>>, body: Bytes) ->
     })))
 }
 
-fn parse_batch(body: &[u8]) -> Result<Vec<(ForwardMode, ParsedWrite)>, Problem> {
-    let refuse_batch =
-        |error: String| Problem::new(StatusCode::BAD_REQUEST, format!("invalid forwarded write: {error}"));
-    let ForwardedBatch { origin, writes } =
-        borsh::from_slice(body).map_err(|error| refuse_batch(error.to_string()))?;
-    let parse_write = |ForwardedWrite { mode, idempotency_key, records, key_deadline }| {
-        let records: Result<_, _> = records.iter().map(|text| Record::parse_json(text)).collect();
-        let records = records.map_err(|error| refuse_batch(error.to_string()))?;
-        let key_hash = idempotency_key.as_deref().map(ShortHash::hash_key);
-        let allow_late = mode == ForwardMode::Save { allow_late: true };
-        let write = ParsedWrite::new(idempotency_key, key_hash, records, allow_late, origin);
-        Ok((mode, ParsedWrite { key_deadline, ..write }))
-    };
-    writes.into_iter().map(parse_write).collect()
+fn convert_result(admitter: &WriteAdmitter, result: Result<SavedWrite, Problem>) -> ForwardOutcome {
+    let serves_lease =
+        || admitter.has_complete_index() && admitter.chain_index.read_readiness().check_ready().is_ok();
+    match result {
+        Err(problem) if problem.status == 503 && !serves_lease() => ForwardOutcome::Unavailable(problem),
+        result => ForwardOutcome::Decided(result),
+    }
 }
 
-/// The error is the outcome of a write that has no commit to wait for.
-fn admit_forwarded_write(
-    admitter: &WriteAdmitter,
-    mode: ForwardMode,
-    write: ParsedWrite,
-) -> Result<Admission, ForwardOutcome> {
-    if !matches!(mode, ForwardMode::Save { .. }) {
-        let has_index = admitter.has_complete_index();
-        match admitter.is_retry(write.get_key_hash()).map_err(ForwardOutcome::Failed)? {
-            true if mode == ForwardMode::LookUp => return Err(ForwardOutcome::KnownKey),
-            true => {}
-            false if has_index => return Err(ForwardOutcome::NewKey),
-            false => return Err(ForwardOutcome::Failed(admitter.describe_missing_lease())),
+fn parse_batch(mut body: &[u8]) -> Result<Vec<HolderTask>, Problem> {
+    let mut parse_tasks = || {
+        let (origin, mut tasks) = (BorshDeserialize::deserialize(&mut body)?, Vec::new());
+        while !body.is_empty() {
+            tasks.push(parse_write(BorshDeserialize::deserialize(&mut body)?, origin)?);
         }
+        anyhow::Ok(tasks)
+    };
+    parse_tasks()
+        .map_err(|error| Problem::new(StatusCode::BAD_REQUEST, format!("invalid forwarded write: {error}")))
+}
+
+fn parse_write(write: ForwardedWrite<Vec<u8>>, origin: ProducerId) -> anyhow::Result<HolderTask> {
+    Ok(match write {
+        ForwardedWrite::Save { idempotency_key, records, allow_late, age, reports_queuing } => {
+            let records = records.iter().map(|text| Record::parse_json(text)).collect::<Result<_, _>>()?;
+            let key_hash = idempotency_key.as_deref().map(ShortHash::hash_key);
+            let write = ParsedWrite::new(idempotency_key, key_hash, records, allow_late, origin);
+            HolderTask::Admit { write: ParsedWrite { age, ..write }, reports_queuing }
+        }
+        ForwardedWrite::RetryOnly { idempotency_key, records_hash, age, refusal } => {
+            let refusal = serde_json::from_str(&refusal)?;
+            let write = ParsedWrite::from_refusal(idempotency_key, records_hash, refusal, origin);
+            HolderTask::Admit { write: ParsedWrite { age, ..write }, reports_queuing: false }
+        }
+        ForwardedWrite::LookUp(identity) => HolderTask::LookUp(identity, origin),
+    })
+}
+
+fn look_up_key(
+    admitter: &WriteAdmitter,
+    identity: RequestIdentity,
+    origin: ProducerId,
+) -> Result<KeyState, Problem> {
+    let has_index = admitter.has_complete_index();
+    match admitter.table.get_key_state(identity, origin)? {
+        KeyState::New if !has_index => Err(admitter.describe_missing_lease()),
+        state => Ok(state),
     }
-    let key = write.request.idempotency_key.as_deref();
-    admitter.check_capacity(key, write.request.count_bytes()).map_err(ForwardOutcome::Failed)?;
-    admitter.admit_local_write(write).map_err(ForwardOutcome::Failed)
+}
+
+fn admit_write(admitter: &WriteAdmitter, write: ParsedWrite) -> Result<Admission, Problem> {
+    if write.refusal.is_none() {
+        admitter.check_capacity(write.request.idempotency_key.as_deref(), write.request.count_bytes())?;
+    }
+    admitter.admit_local_write(write)
 }

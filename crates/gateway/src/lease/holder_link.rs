@@ -4,19 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reqwest::header::{AUTHORIZATION, HeaderMap};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 use wildgate_api::CONTROL_TOKEN_HEADER;
 use wildgate_node::{HttpAccess, INSTANCE_HEADER, build_http_client};
-use wildgate_types::ProducerId;
+use wildgate_types::{ProducerId, encode_value};
 
-use super::forwarded_writes::{
-    ForwardOutcome, ForwardedBatch, ForwardedWrite, TARGET_BATCH_BYTES, WRITES_PATH,
-};
+use super::forwarded_writes::{ForwardOutcome, TARGET_BATCH_BYTES, WRITES_PATH};
 
 /// The least time between two requests.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(1);
-/// Each has a connection until its writes are committed. Further writes wait in the link's queue.
+/// Of one queue. Each has a connection until its writes are committed, and further writes wait in the queue.
 const MAX_REQUEST_COUNT: usize = 256;
 
 /// A client whose requests have the network's tokens.
@@ -32,17 +30,27 @@ pub(super) fn build_gateway_client(access: &HttpAccess) -> anyhow::Result<reqwes
     Ok(build_http_client().default_headers(headers).build()?)
 }
 
-struct QueuedWrite {
-    write: ForwardedWrite,
-    reply: oneshot::Sender<ForwardOutcome>,
-    /// The write's share of the limit on forwarded bytes, which also bounds the queue.
-    _permit: Arc<OwnedSemaphorePermit>,
+/// Appends a `ForwardedWrite` to a batch. It owns the write's share of a limit, which bounds the queue.
+pub(super) type WriteEncoder = Box<dyn FnOnce(&mut Vec<u8>) + Send>;
+
+struct Reply {
+    outcome: oneshot::Sender<ForwardOutcome>,
+    queue_signal: Option<oneshot::Sender<()>>,
+}
+
+#[derive(Clone)]
+pub(super) struct LinkQueue {
+    writes: mpsc::UnboundedSender<(WriteEncoder, Reply)>,
+    /// Has `MAX_REQUEST_COUNT` permits.
+    requests: Arc<Semaphore>,
 }
 
 #[derive(Clone)]
 pub(super) struct HolderLink {
     pub url: Arc<str>,
-    queue: mpsc::UnboundedSender<QueuedWrite>,
+    pub writes: LinkQueue,
+    /// Apart from `writes`, whose requests all stay open during an outage.
+    pub lookups: LinkQueue,
 }
 
 impl HolderLink {
@@ -52,27 +60,41 @@ impl HolderLink {
         url: &str,
         origin: ProducerId,
     ) -> (Self, impl Future<Output = ()> + use<>) {
-        let (queue, writes) = mpsc::unbounded_channel();
-        (Self { url: url.into(), queue }, send_batches(http, format!("{url}{WRITES_PATH}"), origin, writes))
-    }
-
-    /// `None` if the outcome is unknown, because the connection or the link has closed.
-    pub async fn forward_write(
-        &self,
-        write: ForwardedWrite,
-        permit: Arc<OwnedSemaphorePermit>,
-    ) -> Option<ForwardOutcome> {
-        let (reply, outcome) = oneshot::channel();
-        self.queue.send(QueuedWrite { write, reply, _permit: permit }).ok()?;
-        outcome.await.ok()
+        let create_queue = || {
+            let ((writes, receiver), requests) =
+                (mpsc::unbounded_channel(), Arc::new(Semaphore::new(MAX_REQUEST_COUNT)));
+            let task =
+                send_batches(http.clone(), format!("{url}{WRITES_PATH}"), origin, receiver, requests.clone());
+            (LinkQueue { writes, requests }, task)
+        };
+        let ((writes, write_task), (lookups, lookup_task)) = (create_queue(), create_queue());
+        (Self { url: url.into(), writes, lookups }, async { _ = tokio::join!(write_task, lookup_task) })
     }
 
     pub fn is_closed(&self) -> bool {
-        self.queue.is_closed()
+        self.writes.writes.is_closed()
     }
 
     pub async fn wait_until_closed(&self) {
-        self.queue.closed().await;
+        self.writes.writes.closed().await;
+    }
+}
+
+impl LinkQueue {
+    /// The future gives `None` if the outcome is unknown, because the connection or the link has closed.
+    pub fn forward_write(
+        &self,
+        encoder: WriteEncoder,
+        queue_signal: Option<oneshot::Sender<()>>,
+    ) -> impl Future<Output = Option<ForwardOutcome>> + use<> {
+        let (outcome, receiver) = oneshot::channel();
+        let _ = self.writes.send((encoder, Reply { outcome, queue_signal }));
+        async { receiver.await.ok() }
+    }
+
+    /// Whether a further write may soon have to wait for the commit of earlier ones.
+    pub fn is_congested(&self) -> bool {
+        self.requests.available_permits() < MAX_REQUEST_COUNT / 2
     }
 }
 
@@ -80,35 +102,32 @@ async fn send_batches(
     http: reqwest::Client,
     url: String,
     origin: ProducerId,
-    mut queue: mpsc::UnboundedReceiver<QueuedWrite>,
+    mut queue: mpsc::UnboundedReceiver<(WriteEncoder, Reply)>,
+    permits: Arc<Semaphore>,
 ) {
     let mut requests = JoinSet::new();
     while let Some(first_write) = queue.recv().await {
+        let permit = permits.clone().acquire_owned().await;
         while requests.try_join_next().is_some() {}
-        if requests.len() >= MAX_REQUEST_COUNT {
-            requests.join_next().await;
-        }
-        let (mut batch, mut replies, mut byte_count) =
-            (ForwardedBatch { origin, writes: Vec::new() }, Vec::new(), 0);
+        let (mut batch, mut replies) = (encode_value(&origin), Vec::new());
         let writes = std::iter::once(first_write).chain(std::iter::from_fn(|| queue.try_recv().ok()));
-        for QueuedWrite { write, reply, _permit } in writes.filter(|queued| !queued.reply.is_closed()) {
-            byte_count += borsh::object_length(&write).expect("a request has fewer than 2^32 records");
-            batch.writes.push(write);
+        for (encode_write, reply) in writes.filter(|(_, reply)| !reply.outcome.is_closed()) {
+            encode_write(&mut batch);
             replies.push(Some(reply));
-            if byte_count >= TARGET_BATCH_BYTES {
+            if batch.len() >= TARGET_BATCH_BYTES {
                 break;
             }
         }
-        let request =
-            http.post(&url).body(borsh::to_vec(&batch).expect("a batch has fewer than 2^32 writes"));
+        let (is_full, request) = (batch.len() >= TARGET_BATCH_BYTES, http.post(&url).body(batch));
         requests.spawn(async move {
             if let Err(error) = receive_outcomes(request, replies).await {
                 tracing::debug!(
                     "the holder of the write lease did not answer every forwarded write: {error:#}"
                 );
             }
+            drop(permit);
         });
-        if byte_count < TARGET_BATCH_BYTES {
+        if !is_full {
             tokio::time::sleep(REQUEST_INTERVAL).await;
         }
     }
@@ -116,7 +135,7 @@ async fn send_batches(
 
 async fn receive_outcomes(
     request: reqwest::RequestBuilder,
-    mut replies: Vec<Option<oneshot::Sender<ForwardOutcome>>>,
+    mut replies: Vec<Option<Reply>>,
 ) -> anyhow::Result<()> {
     let (mut response, mut buffer) = (request.send().await?.error_for_status()?, Vec::new());
     while let Some(chunk) = response.chunk().await? {
@@ -124,9 +143,16 @@ async fn receive_outcomes(
         let line_bytes = memchr::memrchr(b'\n', &buffer).map_or(0, |index| index + 1);
         for line in serde_json::Deserializer::from_slice(&buffer[..line_bytes]).into_iter() {
             let (index, outcome): (usize, ForwardOutcome) = line?;
-            if let Some(reply) = replies.get_mut(index).and_then(Option::take) {
-                // The app may have disconnected.
-                let _ = reply.send(outcome);
+            let Some(reply) = replies.get_mut(index) else { continue };
+            // The receivers may be gone.
+            match outcome {
+                ForwardOutcome::Queued => {
+                    let _ = reply
+                        .as_mut()
+                        .and_then(|reply| reply.queue_signal.take())
+                        .map(|signal| signal.send(()));
+                }
+                outcome => _ = reply.take().map(|reply| reply.outcome.send(outcome)),
             }
         }
         buffer.drain(..line_bytes);

@@ -7,6 +7,7 @@
 mod forwarded_writes;
 mod holder_link;
 mod holder_monitor;
+mod routed_write;
 mod router;
 mod takeover_timer;
 #[cfg(test)]

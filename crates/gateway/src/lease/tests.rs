@@ -305,7 +305,7 @@ fn check_history(
         let receipt: Option<Receipt> = match admission {
             Admission::Saved(receipt) => Some(*receipt),
             Admission::New(receipt) | Admission::Pending(receipt) => receipt.get_result().flatten(),
-            Admission::Deferred(_) => unreachable!("a table defers no write"),
+            _ => unreachable!("a table defers no write"),
         };
         let saved = log.get(&ShortHash::hash_key(key));
         assert!(

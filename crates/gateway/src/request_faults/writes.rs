@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
-use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, select};
+use futures::{FutureExt, TryFutureExt};
 use tokio::sync::{SemaphorePermit, oneshot};
 use wildgate_api::{Problem, Receipt};
 use wildgate_directives::{DrawCommit, FaultId, LossMode, RECEIPT_TIMEOUT, RequestAction, TruncationTarget};
@@ -22,7 +22,7 @@ use super::summary::{RequestSummary, WriteSubjects};
 use super::{MAX_HELD_BYTES, RequestFaults};
 use crate::admission::{ParsedWrite, WriteAdmitter};
 use crate::identity::ShortHash;
-use crate::write_table::{Admission, SavedWrite, create_overload, create_unknown_outcome};
+use crate::write_table::{Admission, KeyState, SavedWrite, create_overload, create_unknown_outcome};
 
 /// What a held write costs besides its records.
 const HOLD_OVERHEAD_BYTES: usize = 2 << 10;
@@ -109,12 +109,13 @@ impl RequestFaults {
         body: &[u8],
     ) -> Result<(Admission, Option<AttemptFaults>), Problem> {
         if !self.has_write_fault() {
-            return Ok((admitter.admit_write(write)?, None));
+            return Ok((admitter.admit_write(write, None)?, None));
         }
         let key_hash = write.get_key_hash();
         let release = key_hash.and_then(|key_hash| self.holds.lock().get(&key_hash).cloned());
+        let is_known_to_holder = write.holder_key_state.is_some_and(|state| state != KeyState::New);
         let (mut selections, subjects) =
-            if release.is_some() || write.is_known_to_holder || admitter.is_retry(key_hash)? {
+            if release.is_some() || is_known_to_holder || admitter.is_retry(key_hash)? {
                 key_hash.inspect(|key_hash| _ = self.write_events.send(WriteEvent::Retry(*key_hash)));
                 (Selections { release, ..Selections::default() }, WriteSubjects::default())
             } else {
@@ -138,7 +139,13 @@ impl RequestFaults {
         let hold_fault = selections.hold.as_ref().map(|selection| selection.fault_id);
         let round_fault = selections.withholding.as_ref().map(|selection| selection.fault_id);
         let admission = if selections.is_empty() {
-            self.admit_and_announce(admitter, write, subjects)?
+            let has_subjects = !subjects.records.is_empty();
+            let (admission, decision) = self.admit_and_announce(admitter, write, subjects)?;
+            let mut decision = Box::pin(decision);
+            if has_subjects && decision.as_mut().now_or_never().is_none() {
+                tokio::spawn(decision);
+            }
+            admission
         } else if let Some(selection) = &mut selections.drop {
             let detail = format!("fault {} (drop_request) dropped the attempt", selection.confirm_request());
             Admission::Deferred(std::future::ready(Err(create_unknown_outcome(detail))).boxed().shared())
@@ -181,11 +188,14 @@ impl RequestFaults {
         let mut hold =
             candidates.select_request(|action| matches!(action, HoldWrite { .. } | SaveLate { .. }));
         let expiry = candidates.select_request(|action| matches!(action, ExpireRound { .. }));
-        let waiting_key = key_hash.filter(|_| hold.is_some() || expiry.is_some());
         // The answer of a `save_late` leaves no receipt to lose or delay.
         let has_receipt = !hold.as_ref().is_some_and(|selection| matches!(selection.action, SaveLate { .. }));
         let select_receipt =
             |is_relevant| has_receipt.then(|| candidates.select_request(is_relevant)).flatten();
+        let loss = select_receipt(|action| {
+            matches!(action, LoseResponse { .. }) || action.truncates(TruncationTarget::Receipt)
+        });
+        let waiting_key = key_hash.filter(|_| hold.is_some() || expiry.is_some() || loss.is_some());
         Selections {
             release: hold
                 .as_mut()
@@ -196,9 +206,7 @@ impl RequestFaults {
             expiry,
             withholding: candidates.select_request(|action| matches!(action, WithholdRound { .. })),
             leak: candidates.select_request(|action| action == LeakRound),
-            loss: select_receipt(|action| {
-                matches!(action, LoseResponse { .. }) || action.truncates(TruncationTarget::Receipt)
-            }),
+            loss,
             delay: select_receipt(|action| matches!(action, DelayReceipt { .. })),
         }
     }
@@ -221,17 +229,23 @@ impl RequestFaults {
         sender
     }
 
-    /// Tells the writes that wait for this one.
+    /// The future has the decision of the lease holder. Once that has queued the write, it tells the writes that wait for it.
     fn admit_and_announce(
-        &self,
+        self: &Arc<Self>,
         admitter: &Arc<WriteAdmitter>,
         write: ParsedWrite,
         subjects: WriteSubjects,
-    ) -> Result<Admission, Problem> {
-        let admission = admitter.admit_write(write)?;
-        subjects.draws.iter().for_each(|subject| _ = self.draw_events.send(DrawEvent::Admitted(*subject)));
-        let _ = self.write_events.send(WriteEvent::Admitted(subjects.records));
-        Ok(admission)
+    ) -> Result<(Admission, impl Future<Output = Result<(), Problem>> + use<>), Problem> {
+        let ((sender, signal), faults) = (oneshot::channel(), self.clone());
+        let admission = admitter.admit_write(write, Some(sender))?;
+        let decision = admission.clone().wait_until_queued(signal).map_ok(move |()| {
+            subjects
+                .draws
+                .iter()
+                .for_each(|subject| _ = faults.draw_events.send(DrawEvent::Admitted(*subject)));
+            let _ = faults.write_events.send(WriteEvent::Admitted(subjects.records));
+        });
+        Ok((admission, decision))
     }
 
     async fn save_write(
@@ -273,7 +287,16 @@ impl RequestFaults {
             let rounds: Vec<_> =
                 withholding.iter().chain(&delay).flat_map(|selection| &selection.rounds).copied().collect();
             let round_hold = (!rounds.is_empty()).then(|| admitter.client.hold_rounds(rounds));
-            let admission = self.admit_and_announce(&admitter, write, subjects)?;
+            // Another gateway that holds the lease does not know of `round_hold`, so the operators get the rounds first.
+            let is_sent = round_hold.is_some()
+                && admitter.get_forwarding_router().is_some()
+                && admitter.check_draws(&write).is_ok();
+            for selection in withholding.iter().chain(&delay).filter(|_| is_sent) {
+                self.operators.send_selection(selection, None).await;
+            }
+            let round_hold = round_hold.filter(|_| !is_sent);
+            let (admission, decision) = self.admit_and_announce(&admitter, write, subjects)?;
+            decision.await?;
             if let Some(selection) = &mut loss {
                 self.open_loss_window(key_hash, selection);
             }
@@ -284,7 +307,7 @@ impl RequestFaults {
             self.holds.lock().remove(&key_hash);
         }
         let (admission, round_hold) = admission?;
-        for selection in withholding.iter().chain(&delay) {
+        for selection in withholding.iter().chain(&delay).filter(|_| round_hold.is_some()) {
             self.operators.send_selection(selection, None).await;
         }
         drop(round_hold);
@@ -348,12 +371,18 @@ impl RequestFaults {
     }
 
     /// Call after the commit, because a retry can arrive before its first attempt is admitted.
-    pub fn find_loss(&self, attempt: AttemptFaults, start_time: Instant) -> Option<LossWindow> {
+    pub fn find_loss(
+        &self,
+        attempt: AttemptFaults,
+        saved: SavedWrite,
+        start_time: Instant,
+    ) -> Option<LossWindow> {
         attempt.loss.or_else(|| {
             let mut windows = self.loss_windows.lock();
             let window =
                 windows.get_mut(&attempt.key_hash?).filter(|window| self.is_in_force(window.fault_id))?;
-            if start_time < window.end_time {
+            // A refusal would tell the app that the attempt is not saved.
+            if start_time < window.end_time || saved.is_new {
                 return Some(*window);
             }
             let refusal_status = StatusCode::from_u16(window.retry_status.take()?).ok();

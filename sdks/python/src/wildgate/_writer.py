@@ -59,6 +59,8 @@ class Call(NamedTuple):
     # The highest height that the client had received before the call; `None` if it repeats an earlier call.
     seen_height: int | None
     operation_header: dict[str, str]
+    # The start of an earlier call that got a receipt for the request.
+    confirmed_call_time: float | None = None
 
     def build_headers(self) -> dict[str, str]:
         if self.seen_height is None:
@@ -92,6 +94,11 @@ def is_content_refused(error: Exception) -> bool:
     )
 
 
+def is_key_checked(error: Exception) -> bool:
+    """Whether the gateway refused the records after a lookup of their key. It reads no oversized body."""
+    return is_content_refused(error) and not str(cast(ApiError, error).detail).startswith("the request body has ")
+
+
 @contextmanager
 def report_unknown_outcome(key: str) -> Iterator[None]:
     """For a read whose failure leaves it unknown whether the write with `key` is saved."""
@@ -108,6 +115,8 @@ class Writer:
         self._unresolved_rounds: dict[str, int | None] = {}
         # When the first such attempt of each of those keys started.
         self._unresolved_times: dict[str, float] = {}
+        # By the key of each incomplete `submit_batches`: its first start, and how many of its records are confirmed.
+        self._incomplete_loads: dict[str, tuple[float, int]] = {}
 
     def start_call(self, key: str | None, timeout_s: float, is_resend: bool, operation: str | None = None) -> Call:
         seen_height = None if is_resend or key in self._unresolved_rounds else self._gateways.get_seen_height()
@@ -136,7 +145,7 @@ class Writer:
             path = "/v1/records?allow_late=true" if is_resend else "/v1/records"
             headers = {"Idempotency-Key": key, **call.build_headers()}
             start_time = time.monotonic()
-            if (first_time := self._unresolved_times.get(key)) is not None:
+            if (first_time := call.confirmed_call_time or self._unresolved_times.get(key)) is not None:
                 headers["Wildgate-Retry-Age"] = str(int(max(0, start_time - first_time) * 1000))
             try:
                 receipt = check_receipt(endpoint.request_json("POST", path, timeout_s, body, headers), len(records))
@@ -161,25 +170,32 @@ class Writer:
     def submit_batches(self, records: Iterable[Record], key: IdempotencyKey, timeout_s: float) -> list[Receipt]:
         receipts: list[Receipt] = []
         saved_count, request_key = 0, key
+        first_time, confirmed_count = self._incomplete_loads.get(key.text, (time.monotonic(), 0))
         try:
             for batch in split_batches(records):
                 call = self.start_call(request_key.text, timeout_s, is_resend=False)
+                if saved_count < confirmed_count:
+                    call = call._replace(confirmed_call_time=first_time)
                 receipts.append(self.submit_request(batch, request_key, call, False))
                 saved_count += len(batch)
+                self._incomplete_loads[key.text] = first_time, max(saved_count, confirmed_count)
                 request_key = key._replace(text=derive_request_key(key.text, saved_count))
         except Exception as error:
             # `records` may have raised `error` before the resend of an earlier call's request.
-            if isinstance(error, UnknownOutcomeError) or (key.is_from_caller and not is_content_refused(error)):
+            is_definite = is_key_checked(error) if saved_count else is_content_refused(error)
+            if isinstance(error, UnknownOutcomeError) or (key.is_from_caller and not is_definite):
                 cause = error.cause if isinstance(error, UnknownOutcomeError) else error
                 call_error = UnknownOutcomeError(key.text, cause)
                 call_error.receipts = receipts
                 raise call_error from call_error.cause
-            if not saved_count:
+            # After a reused key, an earlier call has saved an unknown number of the remaining records.
+            if not saved_count or (isinstance(error, ApiError) and error.code == "idempotency_key_reused"):
                 raise
             if isinstance(error, ApiError) and (match := RECORD_INDEX_PATTERN.match(str(error.detail))):
                 error.detail = f"records[{saved_count + int(match[1])}]{error.detail[match.end() :]}"
                 error.args = (error.status, error.detail)
             raise PartialWriteError(receipts, error) from error
+        self._incomplete_loads.pop(key.text, None)
         return receipts
 
     def submit_draw(

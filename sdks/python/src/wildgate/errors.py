@@ -11,7 +11,7 @@ class ApiError(WildgateError):
     """The server refused the request. A refused write is not saved.
 
     `code` tells the causes of a 422 apart. With `idempotency_key_reused`, `receipt` is that of the key's
-    first request, once it is saved. With 410, `retain` has removed the log below `first_position`.
+    first request. With 410, `retain` has removed the log below `first_position`.
     """
 
     def __init__(self, status: int, detail: str, code: str | None = None, receipt: Receipt | None = None) -> None:
@@ -53,10 +53,7 @@ class UnknownOutcomeError(WildgateError, TimeoutError):
 
 
 class PartialWriteError(WildgateError):
-    """`submit_in_batches` saved its first `saved_count` records, with `receipts`, and then failed with `cause`.
-
-    The count is a lower bound: an earlier call with the same key and other records may have saved more.
-    """
+    """`submit_in_batches` saved its first `saved_count` records, with `receipts`, and then failed with `cause`."""
 
     def __init__(self, receipts: list[Receipt], cause: Exception) -> None:
         super().__init__(receipts, cause)
@@ -65,4 +62,4 @@ class PartialWriteError(WildgateError):
         self.cause = cause
 
     def __str__(self) -> str:
-        return f"at least the first {self.saved_count} records are saved, and this call saved no other: {self.cause}"
+        return f"only the first {self.saved_count} records are saved: {self.cause}"
