@@ -8,7 +8,7 @@ from final_log import FinalLog
 from history import COPY_DIRECTORY_PREFIX, EXPORT_FILE_NAME, FORMAT_VERSION, HISTORY_FILE_NAME, read_json_lines
 from operation_checks import check_markers, check_original_draws, check_sizes, check_snapshot
 from read_checks import ALL_GATEWAYS, ReadChecker
-from request_fault_checks import check_request_fault
+from request_fault_checks import check_fault_probe, check_request_fault
 from violation import ViolationError, require, require_equal
 from write_checks import check_fault_interval, check_late_flags, check_writes
 
@@ -46,6 +46,8 @@ def check_history(events: list[Any], log: FinalLog) -> Any:
             check_fault_interval(event, saved_requests)
             if event["request_count"] is not None:
                 check_request_fault(event, saved_requests, reads, log)
+        elif event["type"] == "fault_probe":
+            check_fault_probe(event)
         elif event["type"] == "snapshot":
             check_snapshot(event, read_checker.count_confirmed_records(ALL_GATEWAYS, event["start"]))
         elif event["type"] == "original_draws":

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 from history import HistoryWriter
+from key_probes import probe_refused_draw
 from network import Network, Node, wait_until
 from readers import RestartProbe
 from writers import CENSORED_KEY, SELECTED_KEY, Writers
@@ -84,6 +85,9 @@ class FaultInjector:
             self.apply_request_fault(request_fault)
             if self.has_timed_out:
                 return
+        self.wait_for_step("a due round", lambda: self.writers.next_draw_round > 8)
+        for gateway in self.network.list_gateways():
+            probe_refused_draw(self.writers, gateway)
         faults = self.list_node_faults()
         # Gateway 1 has the write lease after a crash of gateway 0.
         standby_crashes = [{"type": "gateway_crash", "gateways": [1], "disk": disk} for disk in ("keep", "wipe")]

@@ -145,9 +145,11 @@ class Network:
         return self.send_request(node, "GET", path, None, {}, timeout_s)
 
     def post_records(
-        self, gateway: Node, body: bytes, key: str | None, age_s: float, timeout_s: float, *, allow_late: bool
+        self, gateway: Node, body: bytes, key: str | None, age_s: float | None, timeout_s: float, *, allow_late: bool
     ) -> tuple[int, bytes]:
-        headers = {"Idempotency-Key": key, "Wildgate-Retry-Age": str(int(age_s * 1000))} if key else {}
+        headers = {"Idempotency-Key": key} if key else {}
+        if key and age_s is not None:
+            headers["Wildgate-Retry-Age"] = str(int(age_s * 1000))
         if token := self.cached_descriptor[1].get("write_token"):
             headers["Authorization"] = f"Bearer {token}"
         path = "/v1/records?allow_late=true" if allow_late else "/v1/records"

@@ -26,6 +26,7 @@ from history import (
     HistoryWriter,
     read_json_lines,
 )
+from key_probes import retry_old_requests
 from network import Network, wait_until
 from readers import FailoverReader, Reader
 from snapshots import Snapshot, SnapshotSeries, list_inherited_events, select_retries
@@ -172,6 +173,8 @@ class Recorder:
         tasks += [self.exports.export_periodically] if self.exports else []
         tasks += [functools.partial(sizes.sample_periodically, network, history)] * bool(self.workload.retain_mib)
         load_tasks = [writers.offer_load] + [self.snapshots.take_periodically] * bool(self.workload.snapshot_count)
+        if window_s := self.workload.retry_window_s:
+            load_tasks.append(functools.partial(retry_old_requests, writers, window_s, self.workload.seed))
         is_load_stopped, is_reading_stopped = threading.Event(), threading.Event()
         for request in retries:
             writers.submit_request(request)

@@ -44,6 +44,12 @@ def check_request_fault(interval: Any, saved_requests: list[SavedRequest], reads
         require(entry_count <= fault["limit"], "faults", f"a page has {entry_count} entries under fault {fault}")
 
 
+def check_fault_probe(probe: Any) -> None:
+    """A refused draw leaves a `lose_response` to the attempt that is saved, whichever gateway the client calls."""
+    detail = f"after a refused draw, the request that must lose its response got {probe['statuses']} at {probe['node']}"
+    require(504 in probe["statuses"], "faults", detail)
+
+
 def check_expired_draws(fault: Any, requests: list[SavedRequest], log: FinalLog) -> None:
     positions = [request.timely_draw_position for request in requests if request.timely_draw_position is not None]
     if fault.get("mode") == "late":

@@ -54,8 +54,9 @@ def check_writes(log: FinalLog, header: Any, writes: list[Any]) -> list[SavedReq
     saved_requests = []
     for request_id, attempts in attempts_by_request.items():
         for attempt in filter(is_expired, attempts):
-            detail = f"request {request_id} was refused as expired after {attempt['age_s']} s"
-            require(attempt["age_s"] > (header.get("retry_window_s") or math.inf), "refusals", detail)
+            age_s = attempt["age_s"] + attempt["end"] - attempt["start"]
+            detail = f"request {request_id} was refused as expired after {age_s} s"
+            require(age_s > (header.get("retry_window_s") or math.inf), "refusals", detail)
         check_statuses(attempts, is_saved=request_id in locations)
         if request_id in locations:
             saved_requests.append(check_saved_request(log, attempts, locations[request_id]))

@@ -46,6 +46,8 @@ class Request:
     """Applies to the first attempt."""
     is_pinned: bool = True
     """With SELECTED_KEY it stays at its gateway, because only the gateway that selected it has its `retry_window`."""
+    states_age: bool = True
+    """Whether its attempts have `Wildgate-Retry-Age`."""
 
     def has_selected_key(self) -> bool:
         return any(f'"key":"{SELECTED_KEY}"'.encode() in record for record in self.records)
@@ -171,7 +173,12 @@ class Writers:
         start, body = time.monotonic(), b'{"records":[%s]}' % b",".join(request.records)
         age_s = start - (request.key_time or request.creation_time)
         status, response = self.network.post_records(
-            request.gateway, body, request.key, age_s, request.timeout_s, allow_late=allow_late
+            request.gateway,
+            body,
+            request.key,
+            age_s if request.states_age else None,
+            request.timeout_s,
+            allow_late=allow_late,
         )
         if receipt := json.loads(response) if status == 200 else None:
             end_position = receipt["first_position"] + receipt["record_count"]

@@ -128,17 +128,13 @@ def test_retries_of_a_waiting_write_share_its_memory(start_network, index):
     assert network.save_records(records, "large", index=index)["first_position"] == 1
 
 
-def test_forwarded_small_records_count_with_their_memory(stack, start_network):
+def test_forwarded_small_records_count_with_their_memory(start_network):
     network = start_network("gateways = 2")
     network.save_records(key="first", index=1)
     network.inject_fault("pause", validators=[0, 1])
-    # Until then the holder takes the outage for an overload, and refuses the writes itself.
-    time.sleep(4)
-    records = [{"kind": "b", "data": 0}] * 100_000
+    body = json.dumps({"records": [{"kind": "b", "data": 0}] * 100_000}, separators=(",", ":")).encode()
     for write_index in range(130):
-        start_write(stack, network, records, write_index, 1)
-        time.sleep(0.05)
-    wait_for_attempts(network, 131)
+        network.call_node("/v1/records", body, index=1, headers={"Idempotency-Key": str(write_index)}, timeout_s=0.2)
     assert read_memory_mib(network.get_pid(index=1), "VmHWM") < 1_100
 
 

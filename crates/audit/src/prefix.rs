@@ -5,16 +5,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use wildgate_control::DataDir;
-use wildgate_control::retention::{AuditedPrefix, read_retention_file, write_retention_file};
+use wildgate_control::retention::{AuditedPrefix, RemovedKeys};
 use wildgate_findings::FindingList;
 use wildgate_types::{Committee, Height, KeptDraw, Position};
 
 use crate::DrawTotals;
 use crate::chain::{ChainCounts, VerifiedChain};
-use crate::records::{KeyUse, RecordTotals, locate_batches};
-
-/// 48 MiB, which is 100 s of 20,000 keys/s.
-const MAX_STORED_KEY_COUNT: usize = 1 << 21;
+use crate::records::{RecordTotals, locate_batches};
 
 /// The idempotency keys of a prefix.
 #[derive(Default, Serialize, Deserialize)]
@@ -23,18 +20,17 @@ pub(crate) struct PrefixKeys {
     /// Those that were saved once.
     pub key_count: usize,
     pub has_lease: bool,
-    /// Pairs of positions, ascending: the keys below the first had not expired when the log reached the second.
+    /// Pairs of positions, ascending: release 0.5.0 could save a key from below the first again from the second on.
     pub expiries: Vec<(Position, Position)>,
-    /// The gateways' newest keys that a record after the prefix must not repeat.
     #[serde(skip)]
-    pub key_uses: Vec<KeyUse>,
+    pub removed_keys: RemovedKeys,
 }
 
 impl PrefixKeys {
     /// No gateway may save the key of the request at `position` again below the result.
     pub fn find_expiry(&self, position: Position) -> Position {
         let index = self.expiries.partition_point(|(end_position, _)| *end_position <= position);
-        self.expiries.get(index).map_or(Position(0), |(_, expiry)| *expiry)
+        self.expiries.get(index).map_or(Position(u64::MAX), |(_, expiry)| *expiry)
     }
 
     /// From this position on, a key applies to all gateways. `chain` must contain the end of the prefix.
@@ -42,13 +38,6 @@ impl PrefixKeys {
         let find_fence =
             || locate_batches(chain.list_batch_blocks()).find(|batch| batch.header.is_lease_fence());
         if self.has_lease { Some(Position(0)) } else { find_fence().map(|fence| fence.first_position) }
-    }
-
-    pub fn write_key_uses(&mut self, data_dir: &DataDir, height: Height) -> Result<()> {
-        self.key_uses.sort_unstable_by_key(|key_use| std::cmp::Reverse(key_use.1));
-        self.key_uses.truncate(MAX_STORED_KEY_COUNT);
-        let bytes = borsh::to_vec(&self.key_uses)?;
-        write_retention_file(data_dir, &AuditedPrefix::build_key_name(height), &bytes)
     }
 }
 
@@ -86,9 +75,7 @@ impl Prefix {
         let totals: Option<PrefixTotals> =
             serde_json::from_value(stored.totals).with_context(describe_failure)?;
         let mut totals = totals.unwrap_or_default();
-        let key_bytes = read_retention_file(data_dir, &AuditedPrefix::build_key_name(height))?;
-        let key_uses = key_bytes.map(|bytes| borsh::from_slice(&bytes)).transpose();
-        totals.keys.key_uses = key_uses.with_context(describe_failure)?.unwrap_or_default();
+        totals.keys.removed_keys = RemovedKeys::read_from(data_dir, height)?;
         Ok(Self { height, checkpoint: Some(stored.checkpoint), kept_draws: stored.kept_draws, totals })
     }
 

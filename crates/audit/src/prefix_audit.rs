@@ -4,8 +4,10 @@ use std::path::Path;
 
 use anyhow::{Context, anyhow, bail};
 use wildgate_control::retention::{AuditedPrefix, PrefixRequest, RetentionIndex};
+use wildgate_control::settings::Settings;
 use wildgate_control::{DataDir, NetworkDescriptor};
-use wildgate_types::{CommitProof, Committee, Height, History, Position};
+use wildgate_directory::data_dir::read_versioned_json;
+use wildgate_types::{CommitProof, Committee, Height, History};
 
 use crate::app_findings::read_finding_settings;
 use crate::chain::VerifiedChain;
@@ -77,12 +79,21 @@ fn extend_prefix(data_dir: &DataDir, request: PrefixRequest) -> Result<Height, A
     }
     look_ahead(&mut chain, &logs, head.get_committed_height())?;
     compare_heads(&chain, logs.get_heads())?;
-    let (keys, log_end) = (prefix.totals.keys, head.child.first_position);
+    let keys = prefix.totals.keys;
     let key_count = check_keys(&mut records, &keys, &logs, &chain, &descriptor, notes)?;
-    let key_uses = std::mem::take(&mut records.key_uses);
     let mut keys =
-        extend_keys(PrefixKeys { key_count, key_uses, ..keys }, &chain, &descriptor, (end_position, log_end));
-    keys.write_key_uses(data_dir, height)?;
+        PrefixKeys { end_position, key_count, has_lease: keys.find_lease_position(&chain).is_some(), ..keys };
+    let scenario = read_versioned_json::<Settings>(&data_dir.get_settings_path())?.scenario;
+    let is_gateway_key = |&KeyUse(_, position): &KeyUse| {
+        let producer = find_batch(&chain, position).2.header.producer;
+        descriptor.gateways.iter().any(|gateway| gateway.index == producer.0)
+    };
+    let key_uses = std::mem::take(&mut records.key_uses).into_iter().filter(is_gateway_key);
+    keys.removed_keys.is_complete |= prefix.height == Height(0);
+    keys.removed_keys.retry_window_s = Some(scenario.get_retry_window().as_secs() as u32);
+    let retain_bytes = scenario.get_retain_share(1).unwrap_or(u64::MAX);
+    keys.removed_keys.add_keys(key_uses.map(|KeyUse(hash, position)| (hash, position)), retain_bytes);
+    keys.removed_keys.write_to(data_dir, height)?;
 
     let launch =
         LaunchTotals { start_height: launch_height, draws: run_draws, findings: inspector.list_findings() };
@@ -100,27 +111,4 @@ fn look_ahead(chain: &mut VerifiedChain, logs: &dyn NetworkLogs, last_height: He
         )?;
     }
     Ok(())
-}
-
-/// Adds the records of `chain`, which end at `end_position`, and whose shards the validators have kept until `log_end`.
-fn extend_keys(
-    mut keys: PrefixKeys,
-    chain: &VerifiedChain,
-    descriptor: &NetworkDescriptor,
-    (end_position, log_end): (Position, Position),
-) -> PrefixKeys {
-    let (lease_position, mut key_uses) =
-        (keys.find_lease_position(chain), std::mem::take(&mut keys.key_uses));
-    keys.expiries.push((end_position, log_end));
-    let is_gateway_key = |position| {
-        let producer = find_batch(chain, position).2.header.producer;
-        descriptor.gateways.iter().any(|gateway| gateway.index == producer.0)
-    };
-    key_uses.retain(|&KeyUse(_, position)| {
-        keys.find_expiry(position) > end_position
-            && (position < keys.end_position
-                || (lease_position.is_some_and(|lease| lease <= position) && is_gateway_key(position)))
-    });
-    keys.expiries.retain(|(_, expiry)| *expiry > end_position);
-    PrefixKeys { end_position, has_lease: lease_position.is_some(), key_uses, ..keys }
 }

@@ -1,6 +1,5 @@
 //! What the second pass keeps of each batch: counts, draws and idempotency keys.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use wildgate_payload::RequestSpan;
@@ -63,7 +62,7 @@ pub fn locate_batches(blocks: &[Block]) -> impl Iterator<Item = LocatedBatch<'_>
 }
 
 /// A hash of an idempotency key, with the position of its request.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct KeyUse(pub [u8; 16], pub Position);
 
 /// The totals of one batch, or of the log up to some batch.
@@ -129,12 +128,14 @@ impl RecordTotals {
         self.draws.append_totals(&batch.draws);
     }
 
-    /// The ascending positions of each key's requests. Sorting needs 24 bytes per key, which is half of a hash table's.
-    pub fn group_key_uses(&mut self) -> impl Iterator<Item = impl ExactSizeIterator<Item = Position>> {
+    /// Each key's hash and ascending positions. Sorting needs 24 bytes per key, which is half of a hash table's.
+    pub fn group_key_uses(
+        &mut self,
+    ) -> impl Iterator<Item = ([u8; 16], impl ExactSizeIterator<Item = Position>)> {
         self.key_uses.par_sort_unstable();
         self.key_uses
             .chunk_by(|first, second| first.0 == second.0)
-            .map(|uses| uses.iter().map(|key_use| key_use.1))
+            .map(|uses| (uses[0].0, uses.iter().map(|key_use| key_use.1)))
     }
 
     /// Adds the totals of the whole log, and the verdicts on its records and draws.

@@ -28,28 +28,24 @@ pub(crate) fn check_keys(
 ) -> Result<usize, AuditError> {
     let lease_position = earlier.find_lease_position(chain);
     totals.key_uses.retain(|key_use| key_use.1 >= earlier.end_position);
-    totals.key_uses.extend(&earlier.key_uses);
     let is_gateway =
         |producer: ProducerId| descriptor.gateways.iter().any(|gateway| gateway.index == producer.0);
     let mut key_count = earlier.key_count;
-    for positions in totals.group_key_uses() {
-        let (use_count, mut positions) = (positions.len(), positions.peekable());
-        let earlier_use =
-            std::iter::from_fn(|| positions.next_if(|&position| position < earlier.end_position)).last();
-        if use_count == 1 {
-            key_count += usize::from(earlier_use.is_none());
+    for (hash, positions) in totals.group_key_uses() {
+        let earlier_use = earlier.removed_keys.find_position(hash);
+        if positions.len() == 1 && earlier_use.is_none() {
+            key_count += 1;
             continue;
         }
         // By writer: its last request with this key, and whether that is its only one.
         let (mut last_uses, mut last_gateway_use) = (BTreeMap::new(), None);
         for position in positions {
             let producer = find_batch(chain, position).2.header.producer;
-            if let Some(first) =
-                earlier_use.filter(|&first| is_gateway(producer) && position < earlier.find_expiry(first))
-            {
+            let has_lease = lease_position.is_some_and(|lease_position| lease_position <= position);
+            let is_known = |&first: &Position| has_lease && position < earlier.find_expiry(first);
+            if let Some(first) = earlier_use.filter(is_known).filter(|_| is_gateway(producer)) {
                 return Err(create_violation(first, position));
             }
-            let has_lease = lease_position.is_some_and(|lease_position| lease_position <= position);
             if is_gateway(producer)
                 && let Some(first) = last_gateway_use.replace(position).filter(|_| has_lease)
             {

@@ -15,7 +15,7 @@ use wildgate_payload::{Record, RecordError, Request, parse_request_body};
 use wildgate_server::ChainIndex;
 use wildgate_types::{FormatVersion, ProducerId, Round};
 
-use crate::attempt_age::{AttemptAge, KeyHorizon};
+use crate::attempt_age::AttemptAge;
 use crate::identity::{RequestIdentity, ShortHash};
 use crate::lease::WriteRouter;
 use crate::load_shedder::LoadShedder;
@@ -248,16 +248,14 @@ impl WriteAdmitter {
         draw_rounds.dedup();
         let (mut unqueued, has_draw) = (Some(request), !draw_rounds.is_empty());
         let (needs_lease, mut lookup_generation) = (identity.is_some() || has_draw, None);
-        let admission = self.table.admit_write(NewWrite { identity, draw_rounds, origin }, |lease_generation| {
+        let admission = self.table.admit_write(NewWrite { identity, draw_rounds, origin }, |lease_generation, expired_keys| {
             // Under the table's lock, which the indexer takes between making the gateway unready and ready.
             self.chain_index.read_readiness().check_ready()?;
-            if identity.is_some() {
+            if let Some(identity) = identity {
                 lookup_generation =
                     Some(lease_generation.ok_or_else(|| convert_write_error(WriteError::LeaseNotHeld))?);
                 let retry_window_s = self.chain_index.read_retained().retention.retry_window_s;
-                let time_us = wildgate_node::tracer::get_monotonic_time_us();
-                let horizon = retry_window_s.map(|retry_window_s| KeyHorizon { time_us, retry_window_s });
-                age.check_new_key(retry_window_s, horizon)?;
+                expired_keys.check_key(identity.key_hash, age, retry_window_s)?;
             }
             if let Some(problem) = refusal {
                 return Err(*problem);

@@ -38,7 +38,7 @@ impl AttemptAge {
             })
         };
         // The age costs a system call.
-        let can_forget_keys = retention.retry_window_s.is_some() || retention.first_height.0 > 0;
+        let can_forget_keys = retention.retry_window_s.is_some();
         let (time_us, age) = (get_monotonic_time_us(), can_forget_keys.then(measure_request_age));
         Ok(Self {
             arrival_us: time_us.saturating_sub(age.unwrap_or_default().as_micros() as u64),
@@ -65,7 +65,7 @@ impl AttemptAge {
                 if is_beyond_horizon || retry_window_s.is_some_and(|limit| age > convert_window(limit)) =>
             {
                 Err(create_expired_key(format!(
-                    "the first attempt preceded this one by {} ms, so its key may have expired",
+                    "the first attempt preceded this one by {} ms, so its key may have expired; read the log to learn whether the write was saved",
                     age.as_millis()
                 )))
             }
@@ -77,8 +77,7 @@ impl AttemptAge {
     }
 }
 
-pub(crate) fn create_expired_key(cause: impl std::fmt::Display) -> Problem {
-    let detail = format!("{cause}; read the log to learn whether the write was saved");
+pub(crate) fn create_expired_key(detail: String) -> Problem {
     Problem::create_unprocessable(ProblemCode::RetryWindowExpired, None, detail)
 }
 

@@ -9,12 +9,14 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use wildgate_client::{LeaseState, ProducerPhase};
+use wildgate_directory::data_dir::DataDir;
 use wildgate_node::progress::report_progress;
 use wildgate_payload::DecodedBatch;
 use wildgate_server::Store;
 use wildgate_storage::{LogReader, StorageError};
 use wildgate_types::Height;
 
+use crate::expired_keys::ExpiredKeys;
 use crate::identity::{IndexUpdate, SavedRequest};
 use crate::key_files::KeyFiles;
 use crate::key_index::{Checkpoint, IndexError};
@@ -76,19 +78,37 @@ impl Indexer {
     }
 
     async fn open_index(&self) -> anyhow::Result<KeyFiles> {
-        let (directory, retained) =
-            (self.directory.clone(), self.gateway.chain_index.read_retained().clone());
-        let (record_height, shard_height) =
-            (retained.retention.first_height, retained.retention.first_shard_height);
-        Ok(spawn_blocking(move || KeyFiles::open(&directory, record_height, shard_height)).await??)
+        let directory = self.directory.clone();
+        let first_height = self.gateway.chain_index.read_retained().retention.first_height;
+        Ok(spawn_blocking(move || KeyFiles::open(&directory, first_height)).await??)
     }
 
-    /// Removes the keys whose payloads are gone.
+    /// Gives the table the hashes of the keys below the present floor.
+    async fn load_expired_keys(&self) -> anyhow::Result<()> {
+        let (gateway, network_dir) = (self.gateway.clone(), DataDir::new(&self.directory.join("../.."))?);
+        let retention = gateway.chain_index.read_retained().retention;
+        if gateway.writes.table.get_expiry_height() == retention.first_height {
+            return Ok(());
+        }
+        spawn_blocking(move || {
+            gateway.writes.table.replace_expired_keys(ExpiredKeys::read_from(&network_dir, retention)?);
+            Ok(())
+        })
+        .await?
+    }
+
+    /// Removes the keys below the floor. The holder of the lease keeps them until it has their hashes.
     async fn expire_keys(&self, index: &KeyFiles) -> anyhow::Result<()> {
-        let (index, retained) = (index.clone(), self.gateway.chain_index.read_retained().clone());
-        if let Some(max_file_bytes) = retained.retention.key_file_bytes {
-            spawn_blocking(move || index.rotate_files(max_file_bytes, retained.retention.first_height))
-                .await??;
+        let (index, retention) = (index.clone(), self.gateway.chain_index.read_retained().retention);
+        let mut first_height = retention.first_height;
+        if self.lease_generation.is_some() {
+            if let Err(error) = self.load_expired_keys().await {
+                tracing::warn!("the removed keys stay in the index: {error:#}");
+            }
+            first_height = self.gateway.writes.table.get_expiry_height();
+        }
+        if let Some(max_file_bytes) = retention.key_file_bytes {
+            spawn_blocking(move || index.rotate_files(max_file_bytes, first_height)).await??;
         }
         Ok(())
     }
@@ -112,6 +132,7 @@ impl Indexer {
     fn set_tenure(&mut self, lease_generation: Option<u64>) {
         if std::mem::replace(&mut self.lease_generation, lease_generation) != lease_generation {
             self.gateway.writes.table.end_tenure();
+            self.gateway.writes.table.replace_expired_keys(ExpiredKeys::default());
             self.update = IndexUpdate::default();
         }
     }
@@ -167,6 +188,7 @@ impl Indexer {
             self.set_pending(format!("indexing heights {} to {height}", index.get_height().get_next()));
         }
         self.retry_disk_operation(Some(index), || self.index_log(index, height)).await?;
+        self.load_expired_keys().await?;
         self.gateway.writes.table.set_complete_index(index.clone(), generation);
         self.gateway.set_store_error(Store::KeyIndex, None);
         tracing::info!(%height, generation, "accepting writes");
@@ -320,6 +342,7 @@ impl Indexer {
         let (gateway, first_height) = (&self.gateway, index.get_height().get_next());
         let log = gateway.log.clone();
         spawn_blocking(move || log.write_records(&[])).await??;
+        let first_height = first_height.max(gateway.chain_index.read_retained().retention.first_shard_height);
         gateway.payloads.fetch_missing(first_height, |block| gateway.has_gateway_records(block)).await?;
         self.index_heights(index, last_height).await
     }
@@ -379,7 +402,7 @@ impl Indexer {
     }
 }
 
-/// After this error the index is opened again, and then starts at the validators' first shards.
+/// After this error the index is opened again, and then starts at the floor.
 fn check_continuable(gateway: &Gateway, index: &KeyFiles) -> anyhow::Result<()> {
     let (height, first_height) =
         (index.get_height(), gateway.chain_index.read_retained().retention.first_height);
@@ -410,6 +433,14 @@ fn build_checkpoint(gateway: &Gateway, height: Height, anchor_height: Height) ->
     Ok(Checkpoint { height, anchor_height, anchor_hash })
 }
 
+/// Release 0.5.0 has removed the shards of some retained heights. If their only copy is damaged, their keys are lost too.
+fn check_lost_for_good(gateway: &Gateway, height: Height) -> anyhow::Result<()> {
+    let first_height = gateway.chain_index.read_retained().retention.first_height;
+    anyhow::ensure!(height >= first_height, "height {height} was removed while it was indexed");
+    tracing::warn!("the records of height {height} are lost, so their idempotency keys are unknown");
+    Ok(())
+}
+
 fn read_gateway_requests(
     gateway: &Gateway,
     heights: impl Iterator<Item = u64>,
@@ -421,6 +452,10 @@ fn read_gateway_requests(
             continue;
         }
         let payloads = gateway.log.read_written_payloads(height);
+        if payloads.is_none() && height < gateway.chain_index.read_retained().retention.first_shard_height {
+            check_lost_for_good(gateway, height)?;
+            continue;
+        }
         for (batch_index, (position, header)) in block.locate_headers().enumerate() {
             if gateway.is_gateway_batch(header) {
                 let batch = match payloads.as_ref().and_then(|payloads| payloads.get(batch_index)) {

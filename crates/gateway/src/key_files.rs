@@ -69,27 +69,22 @@ struct SharedFiles {
 pub(crate) struct KeyFiles(Arc<SharedFiles>);
 
 impl KeyFiles {
-    /// Keeps the files that cover the heights from `first_shard_height` without a gap, and that can be continued from the
-    /// payloads at `first_record_height` and above.
-    pub fn open(
-        directory: &Path,
-        first_record_height: Height,
-        first_shard_height: Height,
-    ) -> Result<Self, IndexError> {
-        let shard_start = Height(first_shard_height.0.saturating_sub(1));
+    /// Keeps the files that cover the heights from `first_height` without a gap.
+    pub fn open(directory: &Path, first_height: Height) -> Result<Self, IndexError> {
+        let removed_height = Height(first_height.0.saturating_sub(1));
         let start_heights =
             BTreeSet::from_iter(list_file_names(directory)?.iter().filter_map(|name| parse_file_name(name)));
         let mut files = Vec::<KeyFile>::new();
         for &start_height in &start_heights {
             let continues_files = files.last().is_some_and(|last| start_height <= last.get_height());
-            if !continues_files && start_height <= shard_start {
+            if !continues_files && start_height <= removed_height {
                 files.clear();
             } else if !continues_files {
                 break;
             }
             files.push(KeyFile::open(directory, start_height)?);
         }
-        if files.last().is_some_and(|last| last.get_height().get_next() < first_record_height) {
+        if files.last().is_some_and(|last| last.get_height().get_next() < first_height) {
             files.clear();
         }
         for start_height in start_heights {
@@ -98,7 +93,7 @@ impl KeyFiles {
             }
         }
         if files.is_empty() {
-            files.push(KeyFile::open(directory, shard_start)?);
+            files.push(KeyFile::open(directory, removed_height)?);
         }
         Ok(Self::from_files(directory, files))
     }
@@ -202,7 +197,7 @@ mod tests {
 
     /// Heights 1 to 9 with one key each, in files that start at 0, 3, 6 and 9.
     fn write_files(directory: &Path) -> KeyFiles {
-        let files = KeyFiles::open(directory, Height(0), Height(0)).unwrap();
+        let files = KeyFiles::open(directory, Height(0)).unwrap();
         for height in 1..=9 {
             let request = SavedRequest {
                 identity: RequestIdentity { key_hash: hash_key(height), records_hash: hash_key(0) },
@@ -231,22 +226,19 @@ mod tests {
         files.rotate_files(u64::MAX, Height(6)).unwrap();
         assert_eq!(list_known_heights(&files), [4, 5, 6, 7, 8, 9]);
         assert_eq!(list_file_names(directory.path()).unwrap().len(), 3);
-        let files = KeyFiles::open(directory.path(), Height(6), Height(8)).unwrap();
+        let files = KeyFiles::open(directory.path(), Height(6)).unwrap();
         assert_eq!((files.get_height(), list_known_heights(&files).len()), (Height(9), 6));
     }
 
     #[test]
-    fn the_index_never_claims_a_height_above_a_lost_file_that_still_has_shards() {
-        for (lost_start, floors, expected_height, expected_keys) in [
-            (3, [1, 1], 3, &[1, 2, 3][..]),
-            (0, [1, 3], 2, &[]),
-            (3, [5, 6], 5, &[]),
-            (3, [1, 7], 9, &[7, 8, 9]),
-        ] {
+    fn the_index_never_claims_a_height_above_a_lost_file_with_retained_keys() {
+        for (lost_start, first_height, expected_height, expected_keys) in
+            [(3, 1, 3, &[1, 2, 3][..]), (0, 1, 0, &[]), (0, 3, 2, &[]), (3, 6, 5, &[]), (3, 7, 9, &[7, 8, 9])]
+        {
             let directory = tempfile::tempdir().unwrap();
             write_files(directory.path());
             remove_file(directory.path(), Height(lost_start)).unwrap();
-            let files = KeyFiles::open(directory.path(), Height(floors[0]), Height(floors[1])).unwrap();
+            let files = KeyFiles::open(directory.path(), Height(first_height)).unwrap();
             assert_eq!(
                 (files.get_height().0, &list_known_heights(&files)[..]),
                 (expected_height, expected_keys)

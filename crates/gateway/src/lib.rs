@@ -10,6 +10,7 @@ mod activity;
 mod admission;
 mod attempt_age;
 mod divergence;
+mod expired_keys;
 mod history;
 mod http_threads;
 mod identity;

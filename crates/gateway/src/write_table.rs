@@ -4,6 +4,7 @@
 //! still waiting. One lock covers the end of the lookup and the admission. It is never held during a file read.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::sync::Arc;
 
 use axum::http::StatusCode;
 use futures::FutureExt;
@@ -13,8 +14,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use wildgate_api::{Problem, ProblemCode, Receipt};
 use wildgate_client::{SharedReceipt, WriteError};
-use wildgate_types::{Position, ProducerId, Round};
+use wildgate_types::{Height, Position, ProducerId, Round};
 
+use crate::expired_keys::ExpiredKeys;
 use crate::identity::{IndexUpdate, RequestIdentity, SavedRequest, ShortHash, select_saved_request};
 use crate::key_files::KeyFiles;
 use crate::key_index::IndexError;
@@ -133,6 +135,8 @@ pub(crate) struct WriteTable(Mutex<TableState>);
 #[derive(Default)]
 struct TableState {
     index: Option<KeyFiles>,
+    /// Continues `index` below the floor.
+    expired_keys: Arc<ExpiredKeys>,
     /// The tenure of the write lease for which the table is complete. Without one, no key is known to be new.
     lease_generation: Option<u64>,
     /// The requests that follow an incomplete `index` in the log.
@@ -164,6 +168,15 @@ impl WriteTable {
         self.0.lock().replace_index(Some(index), SavedRequests::new(), Some(lease_generation));
     }
 
+    /// Call it before the index loses the keys below `keys.first_height`. Returns the former ones, whose release is slow.
+    pub fn replace_expired_keys(&self, keys: ExpiredKeys) -> Arc<ExpiredKeys> {
+        std::mem::replace(&mut self.0.lock().expired_keys, keys.into())
+    }
+
+    pub fn get_expiry_height(&self) -> Height {
+        self.0.lock().expired_keys.first_height
+    }
+
     /// The table then answers retries only.
     pub fn set_partial_index(&self, index: Option<KeyFiles>, unstored_requests: SavedRequests) {
         self.0.lock().replace_index(index, unstored_requests, None);
@@ -188,11 +201,11 @@ impl WriteTable {
         self.0.lock().lookup_error.take()
     }
 
-    /// Calls `enqueue` with the table's `lease_generation`, unless the key is known or the write is refused.
+    /// Calls `enqueue` with the table's `lease_generation` and `expired_keys`, unless the key is known or the write is refused.
     pub fn admit_write(
         &self,
         write: NewWrite,
-        enqueue: impl FnOnce(Option<u64>) -> Result<SharedReceipt, Problem>,
+        enqueue: impl FnOnce(Option<u64>, &ExpiredKeys) -> Result<SharedReceipt, Problem>,
     ) -> Result<Admission, Refusal> {
         let Some(identity) = write.identity else { return Ok(self.0.lock().add_write(write, enqueue)?) };
         match self.look_up_key(identity.key_hash)? {
@@ -321,14 +334,14 @@ impl TableState {
     fn add_write(
         &mut self,
         write: NewWrite,
-        enqueue: impl FnOnce(Option<u64>) -> Result<SharedReceipt, Problem>,
+        enqueue: impl FnOnce(Option<u64>, &ExpiredKeys) -> Result<SharedReceipt, Problem>,
     ) -> Result<Admission, Problem> {
         if self.unindexed.len() >= MAX_UNINDEXED_WRITE_COUNT {
             return Err(create_overload(format!(
                 "the write queue holds its limit of {MAX_UNINDEXED_WRITE_COUNT} requests"
             )));
         }
-        let receipt = enqueue(self.lease_generation)?;
+        let receipt = enqueue(self.lease_generation, &self.expired_keys)?;
         if let Some(identity) = write.identity {
             self.by_key.insert(identity.key_hash, (identity.records_hash, receipt.clone()));
         }
@@ -366,8 +379,6 @@ pub(crate) fn convert_write_error(error: WriteError) -> Problem {
 
 #[cfg(test)]
 mod tests {
-    use wildgate_types::Height;
-
     use super::*;
 
     const RECEIPT: Receipt = Receipt { first_position: Position(8), record_count: 1, height: Height(2) };
@@ -379,7 +390,7 @@ mod tests {
             records_hash: ShortHash::hash_records([wildgate_types::merkle::hash_leaf(record.as_bytes())]),
         };
         let write = NewWrite { identity: Some(identity), draw_rounds: Vec::new(), origin: ProducerId(0) };
-        match table.admit_write(write, |_| queued.ok_or(create_overload("full"))) {
+        match table.admit_write(write, |_, _| queued.ok_or(create_overload("full"))) {
             Ok(Admission::Saved(receipt)) => {
                 assert_eq!(receipt, RECEIPT);
                 200
@@ -398,8 +409,7 @@ mod tests {
     #[test]
     fn knows_a_key_at_every_stage_from_admission_to_the_index() {
         let directory = tempfile::tempdir().unwrap();
-        let (table, index) =
-            (WriteTable::default(), KeyFiles::open(directory.path(), Height(0), Height(0)).unwrap());
+        let (table, index) = (WriteTable::default(), KeyFiles::open(directory.path(), Height(0)).unwrap());
         table.set_complete_index(index.clone(), 1);
         assert_eq!(admit_write(&table, "a", "1", None), 429);
         let (reply, receiver) = SharedReceipt::create_channel();

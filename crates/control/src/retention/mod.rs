@@ -4,6 +4,7 @@
 //! That is the floor. Only a network of release 0.5.0 lists further prefixes, whose shards that release has removed.
 
 mod files;
+mod removed_keys;
 
 use std::fs::{File, TryLockError};
 
@@ -17,6 +18,7 @@ use wildgate_types::{Digest, Height, KeptDraw, Position};
 
 use self::files::{read_json, write_json};
 pub use self::files::{read_retention_file, write_retention_file};
+pub use self::removed_keys::RemovedKeys;
 
 /// The hidden command that audits the heights which are removed next.
 pub const AUDIT_PREFIX_COMMAND: &str = "audit-prefix";

@@ -19,7 +19,7 @@ use crate::descriptor::NetworkDescriptor;
 use crate::history::MachineHistory;
 use crate::network_options::NetworkOptions;
 use crate::rendezvous::RendezvousFile;
-use crate::retention::{AuditedPrefix, RetentionIndex};
+use crate::retention::{AuditedPrefix, RetentionIndex, read_retention_file, write_retention_file};
 use crate::role::Role;
 use crate::settings::Settings;
 
@@ -50,6 +50,9 @@ pub struct SnapshotManifest {
     /// Empty if nothing was removed. Otherwise the chain starts after the first, and the shards after the last.
     #[serde(default)]
     pub audited_prefixes: Vec<Option<AuditedPrefix>>,
+    /// The `RemovedKeys` of the last prefix.
+    #[serde(default)]
+    removed_keys: Option<FileContent>,
 }
 
 /// All files of the operators on the machine of `settings`, and the commit times of its gateways.
@@ -145,6 +148,7 @@ impl SnapshotManifest {
             past_behaviors,
             node_files,
             audited_prefixes: Vec::new(),
+            removed_keys: None,
         })
     }
 
@@ -152,6 +156,8 @@ impl SnapshotManifest {
     pub fn read_prefixes(&mut self, data_dir: &DataDir, start_height: Height) -> Result<()> {
         let index = RetentionIndex::read_from(data_dir)?;
         if index.get_audited_height() > Height(0) {
+            let key_name = AuditedPrefix::build_key_name(index.get_audited_height());
+            self.removed_keys = read_retention_file(data_dir, &key_name)?.map(FileContent);
             let heights = index.prefix_heights.into_iter().filter(|&height| height >= start_height);
             self.audited_prefixes =
                 heights.map(|height| AuditedPrefix::read_from(data_dir, height)).collect::<Result<_>>()?;
@@ -174,7 +180,15 @@ impl SnapshotManifest {
         }
         RetentionIndex::create_directory(data_dir)?;
         self.audited_prefixes.iter().flatten().try_for_each(|prefix| prefix.write_to(data_dir))?;
-        RetentionIndex::new(copy_id, self.list_prefix_heights().collect()).write_to(data_dir)
+        let index = RetentionIndex::new(copy_id, self.list_prefix_heights().collect());
+        if let Some(FileContent(content)) = &self.removed_keys {
+            write_retention_file(
+                data_dir,
+                &AuditedPrefix::build_key_name(index.get_audited_height()),
+                content,
+            )?;
+        }
+        index.write_to(data_dir)
     }
 
     /// The scenario of a network that is restored from `source` with `options`, and whether they set its seed.

@@ -213,7 +213,7 @@ impl GatewayProcess {
             vec![Record::parse_json(format!(r#"{{"kind":"bet","data":"{key}"}}"#).as_bytes()).unwrap()];
         let ParsedWrite { request, identity, origin, .. } =
             ParsedWrite::new(Some(key.to_owned()), Some(ShortHash::hash_key(key)), records, false, self.id);
-        let enqueue_write = |generation: Option<u64>| {
+        let enqueue_write = |generation: Option<u64>, _: &_| {
             let (reply, receipt) = SharedReceipt::create_channel();
             let result = self.queue.check_lease(generation.unwrap_or_default());
             result

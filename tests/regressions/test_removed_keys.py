@@ -1,0 +1,157 @@
+"""With `retain`, a key outlives its record, and an attempt that may have outlived its key is refused."""
+
+import contextlib
+import json
+import os
+import socket
+import time
+import uuid
+
+import pytest
+
+import wildgate
+from harness.conditions import require_setup, wait_until
+from harness.connections import build_write_head, parse_address, read_message
+from harness.records import BET, build_bet
+
+SCENARIO = 'data_shards = 2\nretain = "20MiB"\nretry_window = "1s"\n'
+BODY = json.dumps({"records": [BET]}).encode()
+
+
+def remove_position(network, position):
+    def write_until_removal():
+        if not network.get_state()["retention"]["excess_cause"]:
+            network.retry_write([build_bet(os.urandom(96 << 10).hex())]).require_body()
+        return network.get_status()["first_position"] > position
+
+    require_setup(wait_until(write_until_removal, 180, 0.01), f"{position=} is not removed")
+
+
+def start_forgetful_network(start_network):
+    """It lacks some removed keys, as once their hashes exceed their share of `retain`. So an attempt's age matters."""
+    network = start_network(SCENARIO)
+    remove_position(network, 0)
+    network.require_command("down")
+    for path in network.directory.glob("retention*/*.keys"):
+        path.unlink()
+    network.start_nodes()
+    return network
+
+
+def send_retry(network, key, headers=None, index=0):
+    """Returns the first answer that ends the retries."""
+    responses, headers = [], {"Idempotency-Key": key, **(headers or {})}
+
+    def send_attempt():
+        responses.append(network.call_node("/v1/records", BODY, index=index, headers=headers))
+        return responses[-1].status not in (0, 429, 503, 504)
+
+    wait_until(send_attempt, 90)
+    return responses[-1]
+
+
+def assert_expired(response):
+    assert (response.status, response.body.get("code")) == (422, "retry_window_expired"), response
+
+
+def test_no_key_is_saved_again_after_a_wipe_a_takeover_or_a_restore(tmp_path, start_network, create_network):
+    network = start_network(f"gateways = 3\n{SCENARIO.replace('20MiB', '24MiB')}")
+    receipt = network.save_records(key="payout")
+    remove_position(network, receipt["first_position"])
+    retained_receipt = send_retry(network, "retained").require_body()
+
+    def assert_retained_key(network, index=0):
+        response = send_retry(network, "retained", index=index)
+        if network.get_status(index=index)["first_position"] <= retained_receipt["first_position"]:
+            assert response == (200, retained_receipt)
+        assert response.status == 422 or response.body == retained_receipt
+
+    network.restart_gateway(gateways=[0], disk="wipe")
+    fault_id = network.inject_fault("gateway_crash", gateways=[1])
+    assert_expired(send_retry(network, "payout"))
+    assert_retained_key(network)
+    with pytest.raises(wildgate.UnknownOutcomeError, match="saved at position 0"):
+        wildgate.Client(network.get_url()).submit_records([BET], idempotency_key="payout")
+    other_fault_id = network.inject_fault("gateway_crash", gateways=[0])
+    assert_expired(send_retry(network, "payout", index=2))
+    assert_retained_key(network, index=2)
+    network.end_fault(fault_id)
+    network.end_fault(other_fault_id)
+    network.retry_write().require_body()
+    network.require_command("snapshot", tmp_path / "snapshot")
+    network.require_command("down")
+    for name, source in ("from-file", tmp_path / "snapshot"), ("from-directory", network.directory):
+        copy = create_network(name)
+        copy.start_nodes("--from", source)
+        assert_expired(send_retry(copy, "payout"))
+        assert_retained_key(copy)
+        assert send_retry(copy, "new").status == 200
+        copy.assert_command("audit")
+        copy.require_command("down")
+
+
+def test_holder_without_the_removed_keys_takes_no_keyed_write(start_network, create_network):
+    original, network = start_network(SCENARIO), create_network("copy")
+    remove_position(original, original.save_records(key="payout")["first_position"])
+    original.require_command("down")
+    network.start_nodes("--from", original.directory, *network.write_scenario('retain = "1GiB"'))
+    paths = {path: path.read_bytes() for path in network.directory.glob("retention*/*.keys")}
+    require_setup(paths, "no key is removed")
+    for path, content in paths.items():
+        path.write_bytes(content[:-1])
+    network.restart_gateway(disk="wipe")
+    assert wait_until(lambda: ".keys" in str(network.write_records(key="payout").body), 60), "the cause is not named"
+    assert network.write_records(key="payout").status == 503
+    for path, content in paths.items():
+        path.write_bytes(content)
+    assert_expired(send_retry(network, "payout"))
+
+
+def test_longer_window_does_not_cover_the_keys_that_were_forgotten_before_it(start_network, create_network):
+    network, start_time = start_network(SCENARIO), time.monotonic()
+    remove_position(network, network.save_records(key="payout")["first_position"])
+    # More than the 81,920 hashes that fit in their share of the size.
+    with contextlib.ExitStack() as stack:
+        address = parse_address(network.get_url())
+        connections = [stack.enter_context(socket.create_connection(address, 60)) for _ in range(1_000)]
+        streams, saved_count = [stack.enter_context(connection.makefile("rb")) for connection in connections], 0
+        while saved_count < 83_000:
+            for connection in connections:
+                connection.sendall(build_write_head(BODY, f"Idempotency-Key: {uuid.uuid4().hex[:16]}\r\n") + BODY)
+            saved_count += sum(read_message(stream)[9:12] == b"200" for stream in streams)
+    remove_position(network, network.get_status()["record_count"])
+    network.require_command("down")
+    assert sum(path.stat().st_size for path in network.directory.glob("retention*/*.keys")) < (20 << 20) / 7.9
+    copy = create_network("copy")
+    copy.start_nodes("--from", network.directory, *copy.write_scenario('retain = "1GiB"\nretry_window = "1h"\n'))
+    age_ms = int((time.monotonic() - start_time) * 1_000)
+    assert_expired(send_retry(copy, "payout", {"Wildgate-Retry-Age": str(age_ms)}))
+    assert send_retry(copy, "new", {"Wildgate-Retry-Age": "0"}).status == 200
+
+
+def test_upload_counts_toward_the_age_of_an_attempt(stack, start_network):
+    network = start_forgetful_network(start_network)
+    connection = stack.enter_context(socket.create_connection(parse_address(network.get_url()), 60))
+    connection.sendall(build_write_head(BODY, "Idempotency-Key: slow\r\n") + BODY[:-1])
+    time.sleep(1.5)
+    remove_position(network, network.get_status()["first_position"])
+    # The holder reads the hashes within its interval of updates.
+    time.sleep(0.5)
+    remove_position(network, network.get_status()["first_position"])
+    connection.sendall(BODY[-1:])
+    assert read_message(connection.makefile("rb"))[9:12] in (b"503", b"408")
+    assert send_retry(network, "slow").status == 200
+
+
+def test_busy_pipeline_does_not_age_its_new_writes(stack, start_network):
+    network = start_forgetful_network(start_network)
+    connection = stack.enter_context(socket.create_connection(parse_address(network.get_url()), 60))
+    stream, send_times = stack.enter_context(connection.makefile("rb")), []
+    for index in range(200):
+        while len(send_times) < index + 3:
+            body = json.dumps({"records": [build_bet(os.urandom(20_000).hex())]}).encode()
+            send_times.append(time.monotonic())
+            connection.sendall(build_write_head(body, f"Idempotency-Key: {len(send_times)}\r\n") + body)
+        # The gateway may date a write by the few before it.
+        response, is_recent = read_message(stream), time.monotonic() - send_times[max(index - 6, 0)] < 0.9
+        assert not (is_recent and b"may have expired" in response), f"write {index} was refused"
