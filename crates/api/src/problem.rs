@@ -25,7 +25,7 @@ pub struct Problem {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub code: Option<ProblemCode>,
-    /// With `idempotency_key_reused`, the receipt of the key's first request, once it is saved.
+    /// With `idempotency_key_reused`, the receipt of the key's first request.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub receipt: Option<Receipt>,

@@ -27,10 +27,10 @@ struct RootApi;
 /// connection the result is unknown: retry with the same `Idempotency-Key`, on any gateway. After any other
 /// error, this attempt is never saved, but an earlier one may be. The body cannot be compressed.
 ///
-/// With `retain`, a retry is saved only once if it is sent within `retry_window_s` of the first attempt. So
-/// that a later one is never saved twice unnoticed, send the header `Wildgate-Retry-Age` with the
-/// milliseconds since the first attempt whose result is unknown. Beyond the window it gets 422, and only a
-/// read of the log shows whether the write was saved.
+/// With `retain`, the retry of a write that is removed gets 422, until the network forgets its key. That is
+/// never within `retry_window_s` of the first attempt. So that a later retry is never saved twice, send the
+/// header `Wildgate-Retry-Age` with the milliseconds since the first attempt whose result is unknown. Beyond
+/// the window it then gets the receipt or 422, after which only a read of the log shows whether it was saved.
 #[utoipa::path(post, path = "/v1/records", tag = "records", request_body = WriteRequestSchema, params(
     ("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255,
      description = "The same key and records always give the same receipt, through any gateway and after any restart."),
@@ -46,11 +46,11 @@ struct RootApi;
      content_type = "application/problem+json", body = Problem),
     (status = 413, description = "A record is over 1 MiB, or the request is over 16 MiB",
      content_type = "application/problem+json", body = Problem),
-    (status = 422, description = "The `code` is `idempotency_key_reused` if the key was used with other records, `round_due` if a new draw names a round that is closed or due within 0.5 s, or `retry_window_expired`",
+    (status = 422, description = "The `code` is `idempotency_key_reused` if the key is saved with other records, `round_due` if a new draw names a round that is closed or due within 0.5 s, or `retry_window_expired`",
      content_type = "application/problem+json", body = Problem),
     (status = 429, description = "The gateway is overloaded, or its queue is full", headers(("Retry-After" = u32, description = "Seconds")),
      content_type = "application/problem+json", body = Problem),
-    (status = 504, description = "No receipt within 30 s; the result is unknown",
+    (status = 504, description = "No receipt within 30 s of the end of the body; the result is unknown",
      content_type = "application/problem+json", body = Problem),
 ))]
 #[expect(dead_code, reason = "the gateway has the handler; this function only carries its documentation")]

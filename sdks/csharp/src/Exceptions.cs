@@ -14,7 +14,7 @@ public sealed class ApiException(int status, string detail, string? code = null,
     /// <summary>Tells the causes of a 422 apart.</summary>
     public string? Code { get; } = code;
 
-    /// <summary>With <c>idempotency_key_reused</c>, the receipt of the key's first request, once it is saved.</summary>
+    /// <summary>With <c>idempotency_key_reused</c>, the receipt of the key's first request.</summary>
     public Receipt? Receipt { get; } = receipt;
 
     /// <summary>With 410, <c>retain</c> has removed the position, and the log starts at this one.</summary>

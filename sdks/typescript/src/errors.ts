@@ -16,7 +16,7 @@ export class ApiError extends WildgateError {
     readonly detail: string,
     /** Tells the causes of a 422 apart. */
     readonly code?: string,
-    /** With `idempotency_key_reused`, the receipt of the key's first request, once it is saved. */
+    /** With `idempotency_key_reused`, the receipt of the key's first request. */
     readonly receipt?: Receipt,
   ) {
     super(`HTTP ${status}: ${detail}`);
