@@ -6,7 +6,7 @@ import os
 import shutil
 import signal
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from urllib.parse import urlsplit
 
@@ -28,8 +28,9 @@ def test_attempt_in_a_paused_gateway_is_not_saved_after_its_key_has_expired(stac
     address = urlsplit(network.get_url(index=1)).netloc
     connection = stack.enter_context(closing(http.client.HTTPConnection(address, timeout=60)))
     headers = network.build_headers("write_token") | {"Idempotency-Key": "bet", "Content-Type": "application/json"}
-    connection.request("POST", "/v1/records", json.dumps({"records": [BET]}), headers)
-    position = network.save_records(key="bet")["first_position"]
+    records = [BET | {"kind": "payout"}]
+    connection.request("POST", "/v1/records", json.dumps({"records": records}), headers)
+    position = network.save_records(records, key="bet")["first_position"]
 
     def has_removed_shards():
         state = network.get_state()["retention"]
@@ -42,12 +43,17 @@ def test_attempt_in_a_paused_gateway_is_not_saved_after_its_key_has_expired(stac
     require_setup(network.retry_write().status == 200, "the wiped gateway saves no write")
     send_signal([pid], signal.SIGCONT)
 
-    response = connection.getresponse()
-    body = json.loads(response.read())
-    assert (response.status, body.get("code")) in [(503, None), (422, "retry_window_expired")], (
-        f"the key was saved at position {position}, and the attempt got {body}"
-    )
+    # A gateway that is behind the floor restarts, which can close the connection first.
+    with suppress(ConnectionError):
+        response = connection.getresponse()
+        body = json.loads(response.read())
+        assert (response.status, body.get("code")) in [(503, None), (422, "retry_window_expired")], (
+            f"the key was saved at position {position}, and the attempt got {body}"
+        )
     assert network.retry_write(index=1).status == 200
+    first_position = max(position + 1, network.get_status()["first_position"])
+    page = network.call_node(f"/v1/records?kind=payout&from={first_position}")
+    assert page.status == 410 or page.body["records"] == []
 
 
 def test_backup_without_retain_keeps_its_history_if_restored_over_a_copy_with_it(start_network, create_network):

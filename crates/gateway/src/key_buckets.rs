@@ -152,7 +152,10 @@ fn compute_checksum(seed: u32, bucket_index: usize, buckets: &[u8]) -> [u8; CHEC
 fn check_row(seed: u32, bucket_index: usize, row: &[u8]) -> io::Result<&[u8]> {
     let (buckets, checksum) = row.split_at(row.len() - CHECKSUM_BYTES);
     if checksum != compute_checksum(seed, bucket_index, buckets) {
-        return Err(io::Error::other(format!("the filters of bucket {bucket_index} are damaged")));
+        return Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            format!("the filters of bucket {bucket_index} are damaged"),
+        ));
     }
     Ok(buckets)
 }

@@ -471,8 +471,16 @@ impl KeyIndex {
         }
         loop {
             // Lookups go on under this read lock, because only this function waits for the write lock.
-            let Some(group) = self.0.summary.read().write_full_segment(&self.0.path)? else {
-                return Ok(());
+            let group = match self.0.summary.read().write_full_segment(&self.0.path) {
+                Ok(Some(group)) => group,
+                // The earlier filters are damaged. The summary is removed, so the next `open` writes them again.
+                Err(error)
+                    if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof) =>
+                {
+                    tracing::warn!("cannot extend the filters of the idempotency index: {error}");
+                    return Err(IndexError::Damage(first_index));
+                }
+                result => return Ok(result.map(drop)?),
             };
             let _former_groups = self.0.summary.write().replace_full_segment(group);
         }
@@ -585,6 +593,29 @@ pub(crate) mod tests {
             for bytes in [other_bytes, Vec::new()] {
                 std::fs::write(file.path().with_added_extension(extension), bytes).unwrap();
                 check_index(&reopen_after_error(file.path()));
+            }
+        }
+    }
+
+    #[test]
+    fn update_that_meets_damaged_filters_reports_damage_and_the_next_open_repairs_them() {
+        for is_truncated in [false, true] {
+            let file = TestFile::new();
+            let index = KeyIndex::open(file.path()).unwrap();
+            let write_segment = |index: &KeyIndex, height: u64| {
+                let keys = height * SEGMENT_ENTRY_COUNT..(height + 1) * SEGMENT_ENTRY_COUNT;
+                let update =
+                    IndexUpdate { requests: keys.map(create_request).collect(), ..IndexUpdate::default() };
+                index.write_update(&update, create_checkpoint(Height(height)))
+            };
+            write_segment(&index, 1).unwrap();
+            let filters = File::options().write(true).open(build_group_path(file.path(), 0)).unwrap();
+            if is_truncated { filters.set_len(1) } else { filters.write_all_at(&[0xa5; 4], 0) }.unwrap();
+            assert!(matches!(write_segment(&index, 2), Err(IndexError::Damage(_))));
+            let index = KeyIndex::open(file.path()).unwrap();
+            write_segment(&index, 3).unwrap();
+            for key in SEGMENT_ENTRY_COUNT..4 * SEGMENT_ENTRY_COUNT {
+                assert_eq!(index.find_requests(create_request(key).identity.key_hash).unwrap().len(), 1);
             }
         }
     }

@@ -300,9 +300,9 @@ impl InputTimes {
     /// Sets `REQUEST_READ_TIME` for a request that precedes the last `unconsumed_count` bytes.
     pub fn consume_input(&mut self, unconsumed_count: usize) {
         let offset = self.end_offset - unconsumed_count as u64;
-        let mut consumed =
-            self.chunks.drain(..self.chunks.partition_point(|chunk| chunk.end_offset < offset));
-        self.start_offset = consumed.next_back().map_or(self.start_offset, |chunk| chunk.end_offset);
+        while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.end_offset < offset) {
+            self.start_offset = chunk.end_offset;
+        }
         let _ = REQUEST_READ_TIME.try_with(|cell| cell.set(self.find_read_time(offset)));
     }
 

@@ -133,13 +133,15 @@ fn abandon_write(url: &str, idempotency_key: &str, body: &str) -> bool {
     let headers =
         format!("Host: {address}\r\nIdempotency-Key: {idempotency_key}\r\nContent-Length: {}", body.len());
     write!(stream, "POST /v1/records HTTP/1.1\r\n{headers}\r\n\r\n{body}").unwrap();
-    // The key is taken once other records conflict with it. A due draw cannot take it first.
+    // The key is taken once other records wait for its commit. A due draw cannot take it first.
     let conflicting_body = json!({"records": build_draw_records(1)});
     stream.set_nonblocking(true).unwrap();
     let mut is_admitted = false;
     wait_until("the gateway has admitted or refused the write", || {
-        let response = post_body(url, idempotency_key, &conflicting_body).unwrap();
-        is_admitted = response.body.to_string().contains("other records");
+        let request =
+            create_http_client().post(format!("{url}/v1/records")).timeout(Duration::from_millis(500));
+        let result = request.header("Idempotency-Key", idempotency_key).json(&conflicting_body).send();
+        is_admitted = result.is_err_and(|error| error.is_timeout()) && stream.peek(&mut [0]).is_err();
         is_admitted || stream.peek(&mut [0]).is_ok()
     });
     is_admitted
