@@ -34,6 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--epoch-length", type=int, help="of a new network (default: 32 for an odd seed, else 8)")
     parser.add_argument("--combined", action="store_true", help="fail validators and gateways at the same time")
     parser.add_argument("--machines", type=int, help="fail whole machines, of which a new network has this many")
+    parser.add_argument("--restored", action="store_true", help="a new network starts from a snapshot")
     parser.add_argument("--power-loss", action="store_true", help="a SIGKILL of all processes loses unsynced writes")
     parser.add_argument("--snapshots", type=int, default=0, help="take snapshots throughout, and restore this many")
     parser.add_argument("--cores", metavar="LIST", help="pin a new network to these cores, such as 0-3")
@@ -63,6 +64,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             arguments.snapshots,
             arguments.retain,
             arguments.epoch_length,
+            arguments.restored,
         )
         network = Network(arguments.binary, arguments.attach or output_directory / "network", arguments.cores)
         with contextlib.ExitStack() as stack:

@@ -17,6 +17,8 @@ from writers import Request
 ACTIONS = ["reboot", "replace", "pause", "isolate", "isolate_one_way"]
 # A paused machine never answers.
 MARKER_TIMEOUT_S = 8.0
+# In periods of 1 s: longer than the replacement of a machine, and shorter than the wait for the last draws.
+EARLY_ROUND_LEAD = 35
 
 
 class MachineFaultInjector(CombinedFaultInjector):
@@ -33,8 +35,27 @@ class MachineFaultInjector(CombinedFaultInjector):
         steps += [
             functools.partial(self.fail_machines, action, self.select_minority) for action in ("reboot", "isolate")
         ]
+        steps += [self.replace_early_signer] * (not self.network.has_rounds_on_demand())
         wipe = {"type": "crash", "disk": "wipe", "validators": self.target_indexes}
         self.run_steps([*steps, functools.partial(self.apply_combination, wipe), self.kill_and_resume])
+
+    def replace_early_signer(self) -> None:
+        """Reads a future round that only operators 0 and 1 sign, replaces operator 0, and draws on that round."""
+        self.wait_for_recovery()
+        drift = {"type": "beacon_drift", "operators": [0, 1], "offset": f"-{EARLY_ROUND_LEAD + 5}s"}
+        end_drift, round_number = self.start_fault(drift), self.writers.next_draw_round + EARLY_ROUND_LEAD
+
+        def read_round() -> bool:
+            status, text = self.network.fetch_path(Node("operators", 0), f"/public/{round_number}")
+            if status == 200:
+                self.history.append_event("public_round", end=time.monotonic(), body=json.loads(text))
+            return status == 200
+
+        self.wait_for_step(f"the early round {round_number}", read_round)
+        end_drift()
+        self.fail_machines("replace", lambda: [self.network.find_machine(Node("operators", 0))])
+        self.writers.early_rounds.append(round_number)
+        self.wait_for_step("a draw on the early round", lambda: not self.writers.early_rounds)
 
     def select_controller(self) -> list[Node]:
         return [Node("machines", int(self.network.call_control_api("GET", "/v1/machine/controller", None)))]

@@ -75,6 +75,13 @@ class MachineNetwork(Network):
             hosts = [self.fleet.hosts[peer.index] for peer in peers if not (is_isolated and is_one_way)]
             self.fleet.hosts[machine.index].drop_packets(hosts)
 
+    def find_machine(self, node: Node) -> Node:
+        url = self.list_nodes(node.role)[node.index]["url"]
+        return next(machine for machine in self.machines if f"//{self.fleet.hosts[machine.index].address}:" in url)
+
+    def has_rounds_on_demand(self) -> bool:
+        return bool(self.read_state()["scenario"].get("beacon_mode") == "on_demand")
+
     def list_machine_nodes(self, machine: Node) -> list[Node]:
         address, roles = f"//{self.fleet.hosts[machine.index].address}:", ("gateways", "validators")
         return [Node(role, node["index"]) for role in roles for node in self.list_nodes(role) if address in node["url"]]

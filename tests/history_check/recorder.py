@@ -58,6 +58,8 @@ class Workload:
     """With `retry_window_s`: the size of a new network, which then removes only as much as this size requires."""
     epoch_length: int | None = None
     """By default it follows from the seed."""
+    is_restored: bool = False
+    """If set, a new network starts from the snapshot of an idle one."""
 
 
 def record_new_network(
@@ -78,7 +80,10 @@ def record_new_network(
         f'[tuning]\nsegment_size = "{64 * validator_count}KiB"\n'
         f"{'relays = true' if workload.has_relays else ''}\n"
     )
-    network.launch("--scenario", str(scenario_path))
+    options = ["--scenario", str(scenario_path)]
+    network.launch(
+        *(["--from", create_snapshot(network.binary, output_directory, options)] if workload.is_restored else options)
+    )
     try:
         if workload.retry_window_s and not workload.retain_mib:
             # It counts toward the size, so the supervisor removes whatever it may.
@@ -91,10 +96,25 @@ def record_new_network(
         record_copy(recorder, snapshot)
 
 
+def create_snapshot(binary: str, output_directory: Path, options: list[str]) -> str:
+    """Returns the path of the snapshot of a new network on this machine."""
+    network, path = Network(binary, output_directory / "original"), str(output_directory / "original.snapshot")
+    network.launch(*options)
+    try:
+        network.run_command("snapshot", path).check_returncode()
+    finally:
+        network.stop()
+    return path
+
+
 def record_copy(original: "Recorder", snapshot: Snapshot) -> None:
     """Restores `snapshot`, and records a history that starts with what the original's clients knew before it."""
     assert isinstance(original.writers, VariedWriters)
-    events = list_inherited_events(list(read_json_lines(original.output_directory / HISTORY_FILE_NAME)), snapshot)
+    original_events = list(read_json_lines(original.output_directory / HISTORY_FILE_NAME))
+    events = list_inherited_events(original_events, snapshot)
+    if original.workload.beacon_mode == "on_demand":
+        # The copy must not repeat the rounds that the original has published since the snapshot either.
+        events += [event for event in original_events if event["type"] == "public_round"]
     output_directory = original.output_directory / f"{COPY_DIRECTORY_PREFIX}{snapshot.path.stem}"
     network = Network(original.network.binary, output_directory / "network")
     network.launch_prefix = original.network.launch_prefix

@@ -17,6 +17,7 @@ PROFILES = {
     "learners": (4, "--combined --hostile 10 --rate 5000 --epoch-length 64 --beacon-mode on_demand --power-loss"),
     "relays": (3, "--combined --validators 49 --hostile 12 --rate 2000 --relays --snapshots 1"),
     "machines": (2, "--machines 5 --validators 20 --hostile 2 --rate 1000 --snapshots 2"),
+    "restored_machines": (2, "--machines 5 --validators 20 --hostile 2 --rate 1000 --restored"),
     "machines_with_relays": (
         3,
         "--machines 7 --validators 28 --hostile 5 --rate 1000 --relays --beacon-mode on_demand",
@@ -24,7 +25,7 @@ PROFILES = {
     "failover": (2, "--combined --validators 16 --hostile 2 --rate 2000 --gateways 3 --snapshots 3 --power-loss"),
     "failover_on_demand": (
         2,
-        "--combined --validators 10 --hostile 1 --rate 2000 --gateways 4 --beacon-mode on_demand",
+        "--combined --validators 10 --hostile 1 --rate 2000 --gateways 4 --beacon-mode on_demand --snapshots 1",
     ),
     "retry_window": (2, "--combined --validators 13 --hostile 2 --rate 1000 --retry-window 20 --snapshots 1"),
     "retained_size": (

@@ -1,5 +1,6 @@
 """Restores a snapshot that was taken under load, and shows that the checks of operations fail on doctored events."""
 
+import dataclasses
 import json
 import os
 from pathlib import Path
@@ -30,6 +31,14 @@ def test_restored_snapshot_keeps_every_promise_and_fails_without_a_receipt(tmp_p
     (copy_directory / HISTORY_FILE_NAME).write_text("".join(lines))
     with pytest.raises(ViolationError, match=r"^snapshot: .*: durable: "):
         check_directory(tmp_path)
+
+
+def test_copy_repeats_no_on_demand_round_of_its_original(tmp_path: Path) -> None:
+    workload = Workload(seed=4, rate=200, fault_duration_s=0, passive_duration_s=6, snapshot_count=1)
+    workload = dataclasses.replace(workload, beacon_mode="on_demand")
+    record_new_network(Network(BINARY, tmp_path / "network"), workload, 4, 0, tmp_path)
+    (copy_directory,) = tmp_path.glob(f"{COPY_DIRECTORY_PREFIX}*")
+    assert check_directory(tmp_path)[copy_directory.name]["draw_count"] > 0
 
 
 def test_snapshot_needs_every_confirmed_record_unless_it_is_inconclusive() -> None:

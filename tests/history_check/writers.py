@@ -81,6 +81,8 @@ class Writers:
         self.next_draw_round = 0
         # The latest round that an operator has served.
         self.public_round = 0
+        # Public rounds that are not due. `VariedWriters` sends one draw on each.
+        self.early_rounds: list[int] = []
         # `newest_saved_time` of each gateway.
         self.gateway_saved_times: defaultdict[Node, float] = defaultdict(float)
 
@@ -225,6 +227,8 @@ class VariedWriters(Writers):
         requests = super().create_requests(record_count)
         if self.public_round and self.random.randrange(40) == 0:
             requests.append(dataclasses.replace(self.create_request(1, self.public_round), allow_late=True))
+        if self.early_rounds:
+            requests.append(dataclasses.replace(self.create_request(1, self.early_rounds.pop()), allow_late=True))
         self.keyed_requests |= {r.request_id: r for r in requests if r.key and not r.refusal_status}
         return requests
 

@@ -388,7 +388,10 @@ def test_format_1_waiting_draws_refuse_other_writes(format_1_network):
         assert network.write_records(bets).status == 200
 
 
-def test_format_1_delayed_draw_is_not_late(format_1_network):
+@pytest.mark.parametrize(
+    "fields", [("late", "late_unproven"), pytest.param(("late",), marks=pytest.mark.open_bug("passes as timely"))]
+)
+def test_format_1_delayed_draw_is_not_late(format_1_network, fields):
     """The leader has the draw before its round is public, and can commit it only afterwards."""
     network = format_1_network
     status = network.get_status()
@@ -400,7 +403,7 @@ def test_format_1_delayed_draw_is_not_late(format_1_network):
     require_setup(wait_until(lambda: network.get_status()["record_count"] > position, 60), "the draw is not saved")
 
     draw = network.get_draw(position, wait_s=30)
-    assert draw["late"] or draw.get("late_unproven"), "a draw on a known value passes as timely"
+    assert any(map(draw.get, fields)), "a draw on a known value passes as timely"
 
 
 def test_format_1_states_that_timely_draws_are_unproven(format_1_network):

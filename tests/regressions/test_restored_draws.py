@@ -1,10 +1,14 @@
 """A draw on a value that anyone could know is `late`, also after a restore, a replacement or damage."""
 
+import json
 import shutil
+import signal
 
 import pytest
 
-from harness.draws import assert_late_draw, get_log_path, wait_for_public_round
+from harness.conditions import require_setup, wait_until
+from harness.draws import assert_late_draw, assert_timely_draw, get_log_path, wait_for_public_round
+from harness.processes import send_signal
 from harness.records import build_draw
 
 PERIODIC_SCENARIO = 'validators = 4\nbeacon_period = "1s"\n'
@@ -101,6 +105,74 @@ def test_backup_over_the_directory_keeps_early_rounds(tmp_path, start_network):
     network.start_nodes()
 
     assert_known_round_is_late(network, round_number)
+
+
+def test_upgrade_keeps_a_round_that_an_earlier_release_has_leaked(start_network):
+    network = start_network('beacon_period = "1s"')
+    network.inject_fault("leak_round", count=1)
+    round_number = network.get_status()["next_draw_round"] + LEAD_ROUND_COUNT
+    network.save_records([build_draw("selected", round_number)])
+    wait_for_public_round(network, round_number)
+    network.stop_nodes()
+    # Releases up to 0.3.0 wrote this version, and stored no leaked round.
+    path = network.directory / "history.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"format_version": 1}))
+    shutil.rmtree(network.directory / "operators")
+    network.start_nodes()
+
+    assert_known_round_is_late(network, round_number)
+
+
+def assert_future_round_is_late(network):
+    """An hour's period keeps round 9 in the future, and a pending draw's flag precedes that of a later one."""
+    position = network.save_records([build_draw("known", 9)])["first_position"]
+    later_position = network.save_records([build_draw("due", 1)], query="?allow_late=true")["first_position"]
+    network.wait_for_draw(later_position, 30, "ready")
+    assert network.get_draw(position)["late"], "a draw on a known value is not late"
+
+
+def publish_round_9(network):
+    fault_id = network.inject_fault("beacon_drift", operators=[0, 1], offset="-10h")
+    wait_for_public_round(network, 9)
+    network.end_fault(fault_id)
+
+
+@pytest.mark.open_bug("a draw on a known value is not late")
+def test_copy_knows_an_early_round_that_its_original_published_later(tmp_path, start_network, create_network):
+    original, copy = start_network('beacon_period = "1h"'), create_network("copy")
+    original.require_command("snapshot", tmp_path / "original.snapshot")
+    publish_round_9(original)
+    copy.start_nodes("--from", tmp_path / "original.snapshot")
+
+    assert_future_round_is_late(copy)
+
+
+@pytest.mark.parametrize(
+    "lost_count", [1, pytest.param(2, marks=pytest.mark.open_bug("a draw on a known value is not late"))]
+)
+def test_early_round_outlasts_the_directories_of_its_signers(start_network, lost_count):
+    network = start_network('beacon_period = "1h"')
+    publish_round_9(network)
+    network.stop_nodes()
+    for index in range(lost_count):
+        shutil.rmtree(get_log_path(network, index).parent)
+    network.start_nodes()
+
+    assert_future_round_is_late(network)
+
+
+@pytest.mark.open_bug("a timely draw is late")
+def test_timely_draw_outlasts_every_record_of_its_time(start_network):
+    network = start_network('beacon_period = "1s"')
+    send_signal([network.get_pid("operators", index) for index in range(3)], signal.SIGSTOP)
+    round_number = network.get_status()["next_draw_round"] + 5
+    receipt = network.save_records([build_draw("timely", round_number)])
+    require_setup(wait_until(lambda: network.get_status()["next_draw_round"] > round_number + 2, 30), "no round is due")
+    network.kill_nodes()
+    shutil.rmtree(network.directory / "gateways")
+    network.start_nodes()
+
+    assert_timely_draw(network, receipt)
 
 
 def save_ready_draw(network):

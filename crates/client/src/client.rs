@@ -46,6 +46,8 @@ pub struct Client {
     submission_order: Arc<tokio::sync::Mutex<()>>,
     beacon_mode: BeaconMode,
     has_key_index: bool,
+    /// Such a client applies forced outcomes.
+    takes_lease: bool,
     rounds: mpsc::Sender<Round>,
     /// The last one that `try_request_round` has queued, since a page of draws repeats it.
     last_round: Arc<AtomicU64>,
@@ -153,6 +155,7 @@ impl Client {
             submission_order: Arc::default(),
             beacon_mode,
             has_key_index: false,
+            takes_lease,
             rounds,
             last_round: Arc::default(),
             batch_rounds,
@@ -186,7 +189,8 @@ impl Client {
             let _guard = self.submission_order.lock().await;
             // If the task has ended, the queue has its error.
             let _ = self.watch_status().wait_for(|status| status.phase != ProducerPhase::Fencing).await;
-            self.enqueue_request(request)?
+            self.check_forced_outcomes(&request).await?;
+            self.push_request(request, false, None, None)?
         };
         if let Some(receipt) = pending_receipt.wait_for_receipt().await {
             return Ok(receipt);
@@ -200,10 +204,39 @@ impl Client {
         Err(error.unwrap_or(WriteError::Stopped { cause: "its runtime has shut down".to_owned() }))
     }
 
+    fn list_unforced_keys(&self, request: &Request) -> Vec<String> {
+        if self.takes_lease || request.records.iter().all(|record| record.get_draw_round().is_none()) {
+            return Vec::new();
+        }
+        self.queue.writes.lock().list_forcible_keys(request)
+    }
+
+    /// Waits for a commit, since this client may not have seen the latest instructions of `force_draw`.
+    async fn check_forced_outcomes(&self, request: &Request) -> Result<(), WriteError> {
+        let keys = self.list_unforced_keys(request);
+        if keys.is_empty() {
+            return Ok(());
+        }
+        let (reply, receipt) = SharedReceipt::create_channel();
+        self.queue.writes.lock().push_barrier(reply)?;
+        self.queue.wakeup.notify_one();
+        // Without a receipt the queue is closed, and refuses `request`.
+        receipt.wait_for_receipt().await;
+        let writes = self.queue.writes.lock();
+        let forced_key = keys.into_iter().find(|key| writes.has_forced_outcome(key));
+        forced_key.map_or(Ok(()), |key| Err(WriteError::UnforcedDraw { key }))
+    }
+
+    fn refuse_unforced_draws(&self, request: &Request) -> Result<(), WriteError> {
+        self.list_unforced_keys(request).pop().map_or(Ok(()), |key| Err(WriteError::UnforcedDraw { key }))
+    }
+
     /// Queues `request`; dropping the result does not withdraw it. Receipts are issued in queue order.
     ///
-    /// On demand, a draw fails with [`WriteError::NotActive`] before [`ProducerPhase::Active`].
+    /// On demand, a draw fails with [`WriteError::NotActive`] before [`ProducerPhase::Active`]. With
+    /// `allow_forced_draws`, a draw with a key fails with [`WriteError::UnforcedDraw`].
     pub fn enqueue_request(&self, request: Request) -> Result<SharedReceipt, WriteError> {
+        self.refuse_unforced_draws(&request)?;
         self.push_request(request, false, None, None)
     }
 
@@ -212,6 +245,7 @@ impl Client {
     ///
     /// The waiters are woken on the calling runtime, together with the others of their commit.
     pub fn enqueue_write(&self, request: Request, allow_late: bool) -> Result<SharedReceipt, WriteError> {
+        self.refuse_unforced_draws(&request)?;
         self.push_request(request, allow_late, None, Handle::try_current().ok())
     }
 

@@ -79,10 +79,6 @@ impl IndexUpdate {
             let identity = RequestIdentity { key_hash: ShortHash::hash_key(key), records_hash };
             self.requests.push(SavedRequest { identity, receipt, producer });
         }
-        self.draw_rounds.extend(list_draw_rounds(batch));
+        self.draw_rounds.extend(batch.list_draw_rounds());
     }
-}
-
-pub(crate) fn list_draw_rounds(batch: &DecodedBatch) -> impl Iterator<Item = Round> {
-    batch.list_draw_indexes().filter_map(|index| Some(batch.parse_draw(index)?.round))
 }

@@ -19,7 +19,6 @@ use wildgate_node::progress::report_progress;
 use wildgate_payload::{DecodedBatch, SealedPayload, verify_payload};
 use wildgate_types::{BatchHeader, Blob, Block, Committee, Height, LogRecord, Round};
 
-use crate::identity::list_draw_rounds;
 use crate::local_log::{LocalLog, build_data_record};
 
 /// A reader that has met a missing payload is expected to read on for this long.
@@ -198,7 +197,7 @@ fn verify_group(committee: &Committee, group: &mut [FetchedBlock]) -> (Vec<LogRe
     for FetchedBlock { block, payloads } in group {
         let verify_batch = |(header, payload): (_, &mut Blob)| {
             let (batch, stored) = verify_payload(committee, header, payload.clone());
-            draw_rounds.extend(list_draw_rounds(&batch));
+            draw_rounds.extend(batch.list_draw_rounds());
             *payload = stored.bytes.clone();
             stored
         };

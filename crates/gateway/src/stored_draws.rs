@@ -8,7 +8,6 @@ use wildgate_beacon::BatchRounds;
 use wildgate_payload::{DecodedBatch, read_draw};
 use wildgate_types::{Height, History, KeptDraw, Round};
 
-use crate::identity::list_draw_rounds;
 use crate::local_log::LocalLog;
 use crate::maintenance::FULL_COPY_COUNT;
 use crate::state::Gateway;
@@ -123,7 +122,7 @@ async fn load_batch_rounds(
     for (batch_index, (position, header)) in block.locate_headers().enumerate() {
         if header.draw_count > 0 {
             let batch = gateway.payloads.load_batch(height, batch_index, header).await?;
-            rounds.insert(position, list_draw_rounds(&batch).collect());
+            rounds.insert(position, batch.list_draw_rounds().collect());
         }
     }
     Ok(())
@@ -136,7 +135,7 @@ fn list_stored_rounds(log: &LocalLog, height: Height) -> Option<Vec<Round>> {
     let mut rounds = Vec::new();
     for (header, payload) in block.list_headers().zip(log.read_payloads(height)?) {
         if header.draw_count > 0 {
-            rounds.extend(list_draw_rounds(&DecodedBatch::from_verified_payload(header, &payload.bytes)));
+            rounds.extend(DecodedBatch::from_verified_payload(header, &payload.bytes).list_draw_rounds());
         }
     }
     Some(rounds)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use axum::body::Bytes;
-use axum::extract::State;
+use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
@@ -18,10 +18,13 @@ use wildgate_client::{MAX_PENDING_OUTCOME_BYTES, SharedReceipt, WriteError};
 use wildgate_directives::RECEIPT_TIMEOUT;
 use wildgate_http::require_control_token;
 use wildgate_payload::MAX_KEY_BYTES;
-use wildgate_types::{ForcedOutcome, Height};
+use wildgate_types::{ForcedOutcome, Height, Round};
 
 use crate::state::Gateway;
 use crate::write_table::convert_write_error;
+
+/// Another gateway posts to this path and a round, which `expire_round` has selected there.
+pub(crate) const ROUND_CLOSURES_PATH: &str = "/v1/round-closures";
 
 struct TestControls {
     gateway: Arc<Gateway>,
@@ -59,6 +62,7 @@ pub(crate) fn build_router(gateway: Arc<Gateway>, control_token: Option<String>)
     let Some(control_token) = control_token else { return Router::new() };
     let router = Router::new()
         .route(ROUNDS_PATH, post(advance_round))
+        .route(&format!("{ROUND_CLOSURES_PATH}/{{round}}"), post(close_round))
         .route(FORCED_DRAWS_PATH, post(force_draw))
         .with_state(Arc::new(TestControls { gateway, unsaved_instructions: Mutex::default() }));
     require_control_token(router, &control_token)
@@ -92,6 +96,14 @@ async fn advance_round(State(controls): State<Arc<TestControls>>) -> Result<Json
     let (round, receipt) = gateway.client.advance_round().map_err(convert_write_error)?;
     let height = wait_for_height(receipt).await?;
     Ok(Json(RoundReceipt { round, height }))
+}
+
+async fn close_round(
+    State(controls): State<Arc<TestControls>>,
+    Path(round): Path<Round>,
+) -> Result<Json<()>, Problem> {
+    let gateway = &controls.gateway;
+    gateway.request_faults.close_round(&gateway.writes, round).await.map(Json)
 }
 
 fn parse_instruction(body: &[u8]) -> Result<ForcedOutcome, String> {

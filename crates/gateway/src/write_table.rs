@@ -368,6 +368,7 @@ pub(crate) fn convert_write_error(error: WriteError) -> Problem {
         | WriteError::UnindexedKey
         | WriteError::PeriodicBeacon
         | WriteError::ForcedDrawsDisabled
+        | WriteError::UnforcedDraw { .. }
         | WriteError::ForcedOutcomeSize { .. } => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error),
         WriteError::QueueFull { .. } => create_overload(error),
         WriteError::NotActive

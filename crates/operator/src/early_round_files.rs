@@ -3,6 +3,7 @@
 //! Each process writes a file with a random name. So a backup that is restored over the directory replaces none that
 //! was written after it. The clock covers all other rounds.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -28,6 +29,13 @@ pub(crate) struct EarlyRoundFiles {
     network_id: Digest,
     /// `None` until this process has an early round.
     own_path: Option<PathBuf>,
+}
+
+/// Makes the stopped operator in `directory` count `rounds` as signed.
+pub fn store_early_rounds(directory: &Path, network_id: Digest, rounds: &BTreeSet<Round>) -> Result<()> {
+    let entries =
+        rounds.iter().map(|&round| LogEntry::Rounds { range: round.into(), time_us: IMPORT_TIME_US });
+    EarlyRoundFiles::new(directory, network_id).apply_write(&LogWrite::Append(entries.collect()), Round(0))
 }
 
 impl EarlyRoundFiles {

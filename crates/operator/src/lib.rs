@@ -7,4 +7,5 @@ mod log_file;
 mod process;
 mod selection_route;
 
+pub use early_round_files::store_early_rounds;
 pub use process::run_operator;

@@ -6,7 +6,7 @@ use memchr::memmem;
 use wildgate_beacon::DrawRequest;
 use wildgate_types::limits::{MAX_BATCH_PAYLOAD_BYTES, MAX_BATCH_RECORD_COUNT};
 use wildgate_types::merkle::{MerkleTree, hash_uneven_leaves};
-use wildgate_types::{BatchHeader, BatchNumber, Blob, Committee, Digest, ProducerId, StoredPayload};
+use wildgate_types::{BatchHeader, BatchNumber, Blob, Committee, Digest, ProducerId, Round, StoredPayload};
 
 use crate::erasure::{build_shard_tree, encode_shards, hash_shards};
 use crate::layout::{CompressedPayload, Content, GROUP_DEPTH, encode_payload};
@@ -249,6 +249,10 @@ impl DecodedBatch {
     /// The indexes of the records that are draws, ascending.
     pub fn list_draw_indexes(&self) -> impl Iterator<Item = usize> {
         self.content.iter().flat_map(|content| &content.draw_indexes).map(|&index| index as usize)
+    }
+
+    pub fn list_draw_rounds(&self) -> impl Iterator<Item = Round> {
+        self.list_draw_indexes().filter_map(|index| Some(self.parse_draw(index)?.round))
     }
 
     /// The draw of the record at `index`, if it has one.

@@ -36,6 +36,11 @@ pub enum WriteError {
     #[error("the network's allow_forced_draws is false; only a new network can set it")]
     ForcedDrawsDisabled,
     #[error(
+        "a forced outcome may wait for the next draw on key {key:?}, and only a gateway can apply it; send the draw to a \
+         gateway, or use `submit_request`, which refuses it only if one does"
+    )]
+    UnforcedDraw { key: String },
+    #[error(
         "the forced outcomes that wait for a draw would have {byte_count} bytes; the limit is {MAX_PENDING_OUTCOME_BYTES}"
     )]
     ForcedOutcomeSize { byte_count: usize },

@@ -198,6 +198,10 @@ impl<Reply> Producer<Reply> {
             empty_batch_delay: self.compute_empty_batch_delay(now),
         });
         let queue = &mut *queue.lock_queue();
+        let forced_keys = self.get_ledger().get_pending_outcomes().keys();
+        if !queue.forced_keys.iter().eq(forced_keys.clone()) {
+            queue.forced_keys = forced_keys.cloned().collect();
+        }
         self.batcher.start_seal_jobs(conditions, queue, &mut self.output.seal_jobs);
         self.beacon.update_gate(now, self.light_client.get_chain().get_ledger(), &mut queue.gate);
         self.output.commit_times = self.beacon.cutoffs.take_commit_times();

@@ -1,6 +1,6 @@
 //! The requests that wait for a batch, and the rules for admitting them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::DerefMut;
 
 use wildgate_beacon::{DrawGate, RoundRefusal};
@@ -9,6 +9,7 @@ use wildgate_payload::{Record, Request};
 use wildgate_types::limits::{MAX_BATCH_RECORD_COUNT, MAX_IDEMPOTENCY_KEY_BYTES, MAX_REQUEST_BYTES};
 use wildgate_types::{ForcedOutcome, Height, Parameters, Round};
 
+use crate::forcing::list_draw_keys;
 use crate::{MAX_PENDING_OUTCOME_BYTES, WriteError};
 
 const MIB: usize = 1 << 20;
@@ -52,6 +53,8 @@ pub struct WriteQueue<Reply> {
     pub(crate) lease_generation: Option<u64>,
     /// Set it to make the producer take the write lease.
     pub is_lease_requested: bool,
+    /// The keys of the committed instructions of `force_draw` that no draw has used.
+    pub(crate) forced_keys: BTreeSet<String>,
     /// Set it to a height that another producer has seen committed. The producer then gets that commit without delay.
     pub awaited_height: Height,
 }
@@ -79,6 +82,7 @@ impl<Reply> WriteQueue<Reply> {
             closing_error: None,
             lease_generation: None,
             is_lease_requested: false,
+            forced_keys: BTreeSet::new(),
             awaited_height: Height(0),
         }
     }
@@ -203,6 +207,21 @@ impl<Reply> WriteQueue<Reply> {
     pub fn push_lease_confirmation(&mut self, generation: u64, reply: Reply) -> Result<(), WriteError> {
         self.check_lease(generation)?;
         self.push_control_write(None, reply)
+    }
+
+    /// `reply` gets a receipt without records, and this producer then knows all that was committed before this call.
+    pub fn push_barrier(&mut self, reply: Reply) -> Result<(), WriteError> {
+        self.push_control_write(None, reply)
+    }
+
+    /// The keys of the draws in `request` for which a test can force an outcome.
+    pub fn list_forcible_keys(&self, request: &Request) -> Vec<String> {
+        let records = request.records.iter().filter(|_| self.parameters.allow_forced_draws);
+        list_draw_keys(records).into_iter().map(|(_, key)| key).collect()
+    }
+
+    pub fn has_forced_outcome(&self, key: &str) -> bool {
+        self.forced_keys.contains(key)
     }
 
     fn push_control_write(

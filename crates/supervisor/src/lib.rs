@@ -20,6 +20,7 @@ mod gateway_files;
 mod gateway_ownership;
 mod launch;
 mod launch_progress;
+mod legacy_leaks;
 mod limits;
 mod log_watch;
 mod metrics;

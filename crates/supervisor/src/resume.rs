@@ -83,6 +83,7 @@ fn record_beacon_continuity(
     settings: &Settings,
     history: &mut MachineHistory,
 ) -> Result<()> {
+    crate::legacy_leaks::import_leaked_rounds(data_dir, settings)?;
     let may_be_copy = history.may_be_copy(data_dir)?;
     history.previous_launch_id = history.launch_id.replace(rand::random()).filter(|_| !may_be_copy);
     if history.marker.is_none() && settings.has_copy_seed {

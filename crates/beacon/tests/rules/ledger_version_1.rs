@@ -72,6 +72,14 @@ fn a_far_future_round_does_not_hide_the_next_value() {
     assert_eq!(build_ledger(&blocks).get_latest_round(Round(9)).unwrap().round, Round(7));
 }
 
+/// An open bug: see `journal/bugs/format-1-draw-on-public-round-is-not-late.md`.
+#[test]
+#[should_panic(expected = "the leader's time has changed the state")]
+fn a_leader_cannot_make_a_healthy_beacon_show_as_missing() {
+    let blocks = [(get_time_ms(5), vec![5]), (0, vec![])];
+    assert_eq!(list_decided_rounds(&blocks), [Some(5); 2], "the leader's time has changed the state");
+}
+
 #[test]
 fn a_repeated_round_has_no_effect() {
     let blocks = [1, 2, 1].map(|round| (get_time_ms(2), vec![round]));

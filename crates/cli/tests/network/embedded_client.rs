@@ -109,6 +109,26 @@ fn embedded_client_draws_on_public_round() {
 }
 
 #[test]
+fn embedded_client_refuses_a_draw_for_which_a_forced_outcome_waits() {
+    let network = TestNetwork::start(&["--validators", "4", "--allow-forced-draws"]);
+    let create_draw = |key: &str| {
+        let draw = json!({"id": "1", "round": 1_000_000, "type": "integers", "min": 1, "max": 6, "count": 1});
+        let text = json!({"kind": "roll", "key": key, "data": 0, "draw": draw}).to_string();
+        Request { idempotency_key: None, records: vec![Record::parse_json(text.as_bytes()).unwrap()] }
+    };
+    // On this runtime the client's task runs only within `block_on`, so it misses the instruction's commit.
+    let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+    let client = runtime.block_on(async { start_client(&network, ProducerId(1), Box::new(|_| {})) });
+    runtime.block_on(client.submit_request(create_draw("table"))).unwrap();
+    network.run_successfully(&["force-draw", "--key", "table", "--outcome", "6"]);
+
+    let expected = Some(WriteError::UnforcedDraw { key: "table".to_owned() });
+    assert_eq!(client.enqueue_request(create_draw("table")).err(), expected);
+    assert_eq!(runtime.block_on(client.submit_request(create_draw("table"))).err(), expected);
+    runtime.block_on(client.submit_request(create_draw("other"))).unwrap();
+}
+
+#[test]
 fn embedded_client_hangs_after_runtime_shutdown() {
     let network = TestNetwork::start(&["--validators", "4"]);
     let client =

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use axum::body::Bytes;
 use tokio::sync::broadcast;
+use wildgate_api::Problem;
 use wildgate_client::WriteError;
 use wildgate_directives::{ExpiryMode, RequestAction};
 use wildgate_node::get_unix_time_ms;
@@ -13,6 +15,8 @@ use wildgate_types::Round;
 use super::RequestFaults;
 use super::selection::Selection;
 use crate::admission::{ParsedWrite, WriteAdmitter};
+use crate::test_controls::ROUND_CLOSURES_PATH;
+use crate::write_table::convert_write_error;
 
 /// On demand, the time from when the status stops offering a round until it is closed. Other tests' draws on it
 /// arrive meanwhile; closing it at once would refuse them too.
@@ -32,6 +36,19 @@ impl RequestFaults {
     /// New draws are given a later round than this.
     pub fn get_expiring_round(&self) -> Round {
         Round(self.expiring_round.load(Ordering::Relaxed))
+    }
+
+    /// Closes an on-demand round at the holder of the write lease, which would otherwise go on admitting draws on it.
+    pub async fn close_round(&self, admitter: &WriteAdmitter, round: Round) -> Result<(), Problem> {
+        self.expiring_round.fetch_max(round.0, Ordering::Relaxed);
+        let path = format!("{ROUND_CLOSURES_PATH}/{round}");
+        if let Some(router) = &admitter.router
+            && let Some(()) = router.forward_control(admitter, &path, Bytes::new()).await?
+        {
+            return Ok(());
+        }
+        tokio::time::sleep(CLOSURE_DELAY).await;
+        admitter.client.close_round(round).map_err(convert_write_error)
     }
 
     /// Confirms `selection` and returns once its first round is due, unless the draw is refused anyway or the fault ends.
@@ -69,9 +86,7 @@ impl RequestFaults {
                 self.operators.send_selection(withholding, None).await;
             }
             if due_time_ms.is_none() {
-                self.expiring_round.fetch_max(round.0, Ordering::Relaxed);
-                tokio::time::sleep(CLOSURE_DELAY).await;
-                let Ok(()) = admitter.client.close_round(round) else { return };
+                let Ok(()) = self.close_round(admitter, round).await else { return };
             }
             while !admitter.chain_index.wait_until(is_expired, POLL_INTERVAL).await {}
         };
