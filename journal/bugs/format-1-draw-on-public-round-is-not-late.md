@@ -26,4 +26,7 @@ It could state a cutoff in a later record, but that takes a position, and verifi
 **Tests:** `test_format_1_draw_on_public_round_is_not_late`, `test_format_1_draw_on_public_round_is_refused_during_outage`, and
 `test_format_1_delayed_draw_is_not_late`, which is expected to fail.
 
-**Closed:** The flag stays, but the API marks each draw of format 1 that is not late with `late_unproven`, and the audit counts them. `test_format_1_delayed_draw_is_not_late` now requires one of the two fields.
+**Still open:** The flag stays, but the API marks each draw of format 1 that is not late with `late_unproven`, and the audit counts them. `test_format_1_delayed_draw_is_not_late` requires one of the two fields, and is expected to fail for `late` alone.
+
+A height's beacon state in format 1 also follows the leader's `proposer_time_ms`, the only time in its chain. Another rule would change the states and leaders of stored logs, and a voter that checked that time would make
+ordering depend on clocks. `a_leader_cannot_make_a_healthy_beacon_show_as_missing` is expected to fail. A new network has neither problem.

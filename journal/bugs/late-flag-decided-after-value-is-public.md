@@ -14,4 +14,6 @@ node. A refusal cannot help, since the draw is saved before a window opens. None
 **Tests:** `the_only_operator_with_a_lost_writers_reading_cannot_change_the_flag`, `an_operator_cannot_flag_a_due_round_while_another_is_unreachable` and
 `a_writer_that_returns_during_a_takeover_states_the_same_cutoff`, which are expected to fail.
 
-**Now a limit.** [Cutoffs from operators](../cutoffs-from-operators.md) replaced the readings and those three tests. `one_drifting_operator_flags_a_draw_only_if_another_is_unreachable_for_the_timeout` shows one window.
+**Since then:** [Cutoffs from operators](../cutoffs-from-operators.md) replaced the readings and those three tests. One operator's `beacon_drift` beside an unreachable one, and a drift that has just ended,
+[no longer flag a draw](../trust-in-signed-rounds.md#a-lone-drift-signs-nothing). An attempt to let leaders report commits to the operators [failed](../trust-in-signed-rounds.md#a-timely-draw-whose-time-no-node-has-kept).
+`test_timely_draw_outlasts_every_record_of_its_time` is expected to fail, and `one_operator_whose_wall_clock_is_ahead_flags_a_draw_only_if_another_is_unreachable_for_the_timeout` shows another window.

@@ -418,3 +418,32 @@ fn the_file_is_bounded_and_keeps_every_round() {
             .any(|entry| matches!(entry, LogEntry::Rounds { range, .. } if range.first == Round(1_000)))
     );
 }
+
+/// An open bug: see `journal/trust-in-signed-rounds.md`.
+#[test]
+#[should_panic(expected = "a draw on a known value is not late")]
+fn an_early_round_stays_known_although_the_monotonic_clocks_of_its_signers_stop() {
+    let mut network = DrawNetwork::new(1);
+    publish_early_round(&mut network, 50);
+    network.pause_operators(&[0, 1], true);
+    let draw = network.save_draw(50);
+    network.run_for(3_000);
+    (0..2).for_each(|index| network.operators[index].machine.boot_ms += 3_000);
+    network.pause_operators(&[0, 1], false);
+    network.wait_for_cutoffs();
+    assert!(network.is_late(draw), "a draw on a known value is not late");
+}
+
+/// An open bug: see `journal/trust-in-signed-rounds.md`.
+#[test]
+#[should_panic(expected = "a draw on a known value is not late")]
+fn a_round_that_a_hostile_operator_gets_from_a_clock_beyond_the_margin_is_late() {
+    let mut network = DrawNetwork::new(1);
+    network.operators[0].false_answer = Some(Round(0));
+    network.operators[1].machine.clock_offset_ms = 3_000;
+    network.run_for(200);
+    let draw = network.save_draw(3);
+    assert!(draw.was_known);
+    network.wait_for_cutoffs();
+    assert!(network.is_late(draw), "a draw on a known value is not late");
+}

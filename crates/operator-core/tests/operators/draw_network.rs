@@ -95,7 +95,7 @@ pub struct Machine {
     pub is_paused: bool,
     pub clock_offset_ms: i64,
     /// The network's time at the last boot.
-    boot_ms: u64,
+    pub boot_ms: u64,
     /// Each message with its arrival time, in the order of sending.
     inbox: VecDeque<(u64, Peer, Message)>,
 }

@@ -1,0 +1,75 @@
+# When an operator trusts its file
+
+## Problem
+
+The line `"complete"` in `signed-rounds.jsonl` never expired. Testers cleared the `late` flag of a draw on a known value with a replacement that started from a snapshot's file,
+a replaced machine that returned, a truncated file, and a backup over the directory.
+
+## Invariant
+
+**An operator trusts its file only if nothing else can have signed with its share since the file's last line. Otherwise it first copies the rounds of both others.**
+
+The supervisor names each such period, a *tenure*, by the launch's random id and the generation of the machine's admission. It also names the previous tenure, unless the directory may be a copy.
+The file's header has its writer's tenure, and the length and checksum of its lines. `complete` now says only that the file had no gap until its end.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Remove `complete` from a snapshot's files | It fixes one of the four cases. |
+| Ask both others at every start | No evidence is needed, but a restart beside a dead third operator would stop all draws, which must resolve with two. |
+| Each operator records the partials that it has received, and returns them | A partial can be lost after its sender has combined the value, so the record is no upper bound. It also needs both others at each start. |
+| A checksum per line | It misses a truncation at a line break. |
+| One id per directory | It misses the restore of a single operator's directory from an earlier launch. |
+| **A tenure and a running checksum in the header** | Chosen |
+
+The header is overwritten after an append's fsync, and becomes durable with the next one. Before the fsync, a power loss could leave all three headers ahead of their lines, and all times would be lost.
+A second fsync would double the cost of each round. So only the last append before a power loss has no checksum. Release 0.5.0 can still read the file, so its version stays 1.
+
+A copy used to give all rounds the time 0. Now that every restore and upgrade copies, that would flag each pending draw. A stale file is still a true prefix, so its rounds keep their times,
+and copied ones get the time of its last line.
+
+## A lone drift signs nothing
+
+A copy turned one operator's signature into two answers, so a past drift of one operator flagged timely draws. Recording who has seen which partial is unsound, as above. Instead an operator
+stores and signs an early round only once another has asked for one as high. That also removes two listed cases of timely draws that were late: one drifting operator beside an unreachable one, and a drift that ends
+within 0.4 s of a round. A joint drift's round now waits for one more message and an fsync.
+
+The first version put every waiting round into the backlog once the drift became joint. That delayed a client's request by 5 s, and six scripted tests failed.
+
+## Backups
+
+If all three files are rolled back, the others know nothing either. A second file with a random name, for early rounds only, survives a restore over the directory. It costs one more fsync per early round.
+Renaming the main file would have done the same, but users' scripts and the snapshots name it.
+
+## Evidence
+
+`cutoff_invariant.rs` now also returns operators to old files, in 500 seeds under all other faults. If the operator trusts them, a known draw is not late in seed 7.
+`no_truncation_or_changed_byte_gives_a_trusted_log_with_other_entries` tries every offset. The history check with `--machines 5 --restored` fails on 0.5.0, for the draw that it aims and for one that its load happened to send.
+
+## Cost
+
+After a restore, an upgrade, or a launch in which an operator wrote nothing, draws wait until all three operators have run once.
+
+## What no design removes
+
+| Case | Argument |
+|---|---|
+| A periodic network is restored elsewhere, or without its later files, after the original has signed a round early. | The restored bytes are the same whether or not that happened, and any future round may be the one. Periodic rounds cannot [jump](rounds-after-a-restore.md), since the clock names them, and the key is part of genesis. Only flagging all draws for good is sound. |
+| Both signers of an early round lose their directories. | If the third was down meanwhile, the surviving state equals that of a run without the drift. Having the third record the requests that it hears would cover only the runs in which it listens, and lets the guarantee depend on luck. |
+| Two operators leak in secret. | Their messages are those of honest ones. |
+| One operator is hostile, and another's clock is over 0.5 s ahead. | The hostile one and the third then give the answers of a run without a signature. Requiring the answer of the remaining one lets any single operator stop all draws. A wider margin only moves the bound. |
+| A monotonic clock stops. | A frozen operator takes a query's age for longer than its own clock has run, and so dates the commit before signatures that preceded it. No local clock shows the freeze. Without the age, 385 of 8,557 timely draws [were late](cutoffs-from-operators.md#evidence). |
+| A release up to 0.3.0 has published a round under a drift, and has not stored it. | Nothing names that round. |
+
+### A timely draw whose time no node has kept
+
+If the only gateway stops before it has seen a commit, or loses its directory before two operators have the time, the draw is late once its round is due.
+[Some such run exists in every design](late-flag.md#what-no-design-removes). We tried to shrink the window by letting the operators learn of each commit from the leader.
+
+In the seeded model, each running operator got every commit at once, and used its own clock for the margin that covers a hostile operator. Under all faults, 298 of 1,943 timely draws were late instead of 343 of 1,907.
+But beside a hostile operator a draw on a known value was not late, in seed 433.
+The margin must come from the gateway's clock, since the guarantee relates the operators' clocks only to that one.
+
+A variant without clocks is sound: a draw is timely if all three operators had the commit before their signatures. But then any one operator decides the flag after the value is public, by answering or not,
+where it is now fixed. That trades a forfeited hand for a choice between outcomes, so we did not build it.
