@@ -49,3 +49,28 @@ Samples with a reduced window, after a failed view, neither count nor expire the
 - An admitted write can wait for a whole window: 16 MiB of compressed batches, or about 125,000 game records. On a link of 4 Mbit/s that is over 30 s, so a write gets 504 before any gets 429.
 - The capacity takes four commits to measure. The backlog from that time is drained by refusing every new write.
 - A load of over 80% of the capacity is refused while the backlog of an outage drains.
+
+## Results
+
+0.5.0 and the new limit ran alternately, three times each, on an EPYC with 32 cores and one disk. Its host withheld 10 to 81 core-seconds from a run, and 440 from the first one of 0.5.0.
+
+| Case | 0.5.0 | With the queue limit |
+|---|---|---|
+| 7 validators whose delay rises to 280 ms, 25,000 records/s for 40 s: p99 (s) | 31.5, 25.0, 25.7 | 2.9, 2.8, 2.9 |
+| The same: retries | 198,761, 160,960, 166,040 | 0, 0, 0 |
+| 32 times `bench --scenario hostile --duration 30s`: median p99 (s) | 16.5, 3.7, 5.9 | 7.7, 4.7, 4.9 |
+| The same: worst p99 (s) | unsaved records, 9.6, 27.6 | 13.4, 12.2, 10.6 |
+| The same: most retries of one network | 1,499, 0, 166,891 | 27, 14, 1 |
+| The same: leader turns per network, median | 3, 2, 4 | 2, 3, 3 |
+| Twice the capacity of one core for 15 s: goodput (% of the capacity) | 51, 47, 62 | 45, 47, 43 |
+| The same: recovery (s) | 0.5, 0.3, 0.0 | 0.3, 0.1, 0.4 |
+| Five times: goodput (%) | 12, 20, 12 | 15, 24, 17 |
+| The same: recovery (s); reset requests | 12.2, 4.7, 3.3; 988, 1,691, 473 | 9.3, 4.6, 8.5; 0, 0, 612 |
+
+The capacity was 130,000 to 170,000 records/s, in requests of 200 records.
+
+## What remains
+
+I expected the larger blocks to restore the goodput on one core. One noisy pair on a Xeon suggested it (31 and 59%), and the table does not: at twice the capacity the goodput is no better, and perhaps a tenth worse.
+There the gateway holds only about 200 MiB and no write waits 3 s, so the refusals probably come from the other detector, that of the HTTP thread. That thread is one of 100 runnable ones, and must still receive each refused body.
+I did not count the refusals by their cause. The next step is to do so, and then to make a refusal cheaper or to give that thread a larger share of the core.
