@@ -8,7 +8,7 @@ import uuid
 
 import pytest
 
-from harness.conditions import map_concurrently, require_setup, wait_until
+from harness.conditions import map_concurrently, repeat_in_background, require_setup, wait_until
 from harness.disks import Ext4Image, mount_fuse
 from harness.network import Network
 from harness.processes import (
@@ -126,6 +126,33 @@ def test_frozen_network_cannot_change_its_successors_logs(stack, networks):
     send_signal([supervisor_pid], signal.SIGCONT)
     assert wait_until(lambda: not any(map(is_running, [supervisor_pid, *node_pids])), 10), "the old network still runs"
     assert other.read_values() == list(range(6))
+
+
+def test_superseded_network_issues_lost_receipts(stack, networks):
+    network, other = networks
+    supervisor_pid, *node_pids = list_process_tree(network.descriptor["supervisor_pid"])
+    stack.enter_context(kill_at_exit(supervisor_pid))
+    send_signal([supervisor_pid, *node_pids], signal.SIGSTOP)
+    other.assert_launch()
+    send_signal(node_pids, signal.SIGCONT)
+    assert network.retry_write(timeout_s=10).status != 200, "no log of the directory has the record of this receipt"
+    assert other.read_values() == [0, 1, 2]
+
+
+@pytest.mark.parametrize("has_lease", [True, False], ids=["frozen_supervisor", "earlier_release"])
+def test_launch_is_refused_while_the_logs_grow(stack, networks, has_lease):
+    network, other = networks
+    supervisor_pid = network.descriptor["supervisor_pid"]
+    stack.enter_context(kill_at_exit(supervisor_pid))
+    send_signal([supervisor_pid], signal.SIGSTOP)
+    if not has_lease:
+        history_path = network.directory / "history.json"
+        history_path.write_text(json.dumps(json.loads(history_path.read_text()) | {"marker": None}))
+        (network.directory / "supervisor.lease").unlink()
+    with repeat_in_background(network.write_records, 0.05):
+        result = other.launch_nodes()
+    assert (result.returncode, "already running" in result.stderr) == (1, True), result.stderr
+    network.save_values([3])
 
 
 def test_temporary_directory_is_removed_only_once_abandoned(stack, mount_points):

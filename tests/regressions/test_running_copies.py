@@ -263,11 +263,7 @@ def test_launch_drops_no_confirmed_block(start_network, create_network, stop_met
     for _ in range(2):
         assert_launch_is_refused(copy, loss if stop_method == "stop_nodes" else "cannot be proven complete")
         assert_launch_is_refused(network, loss)
-    if stop_method == "stop_nodes":
-        assert_launch_is_refused(derived, loss, "--from", copy.directory)
-    else:
-        # These files equal those of a running network's copy.
-        assert "not proven complete" in derived.launch_nodes("--from", copy.directory).stderr
+    assert_launch_is_refused(derived, "20 records were confirmed", "--from", copy.directory)
 
 
 def test_copy_from_another_boot_needs_no_declaration(start_network, create_network, assert_copy_restores):
@@ -303,8 +299,7 @@ def test_running_copy_without_shards_of_earlier_records_is_refused(start_network
     for name in ["gateways/0", *(f"validators/{index}" for index in range(4))]:
         shutil.rmtree(copy.directory / name)
     assert_launch_is_refused(copy, "cannot be proven complete")
-    warning = create_network("restored").launch_nodes("--from", copy.directory).stderr
-    assert "warning: restored the first 0 records" in warning
+    assert_launch_is_refused(create_network("restored"), "5 records were confirmed", "--from", copy.directory)
 
 
 def test_successive_losses_during_copy_are_restored(start_network, create_network, assert_copy_restores):
@@ -388,9 +383,13 @@ def test_slow_running_copy_has_corrupt_logs(network, create_network, assert_copy
     for name in (f"validators/{index}/chain.log" for index in range(4)):
         content = (network.directory / name).read_bytes()
         prefixes[name] = content[: find_end_offset(content) + 1024]
+    [first_confirmation] = network.directory.glob("confirmed-blocks/*")
     network.save_values(range(5, 15))
     copy_files(network, copy)
     network.stop_nodes()
+    # A copy reads that name either before the logs, or into a directory that it creates after them.
+    [path] = copy.directory.glob("confirmed-blocks/*")
+    path.rename(path.with_name(first_confirmation.name))
     for name, prefix in prefixes.items():
         with (copy.directory / name).open("r+b") as file:
             file.write(prefix)

@@ -7,6 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use wildgate_directory::confirmation_file::close_confirmation_files;
 use wildgate_directory::data_dir::{DataDir, ignore_not_found, list_directory, replace_contents};
 use wildgate_scenario::Scenario;
 
@@ -23,6 +24,10 @@ fn separate_file(path: &Path, may_be_open: bool) -> Result<()> {
 
 /// Gives its own inode to each file that is changed in place.
 pub fn separate_hard_links(data_dir: &DataDir, scenario: &Scenario, lock: &DirectoryLock) -> Result<()> {
+    // Each receipt of the earlier network is then for a block that the copies below have.
+    if lock.is_takeover() {
+        close_confirmation_files(data_dir)?;
+    }
     let mut paths = vec![data_dir.get_supervisor_log_path()];
     for identity in scenario.list_processes() {
         paths.push(data_dir.get_log_path(identity));

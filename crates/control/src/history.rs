@@ -14,6 +14,7 @@ use wildgate_scenario::fault::Disk;
 use wildgate_types::Peer;
 
 use crate::directory_marker::DirectoryMarker;
+use crate::snapshot::RestoreSummary;
 
 /// A supervisor stores this version before it starts a node. Earlier releases read only lower ones, and so refuse the
 /// directory before they can misread or truncate a node's files. Raise it with every change of what nodes store.
@@ -75,6 +76,9 @@ pub struct MachineHistory {
     /// Set from the first launch of a copy until the network is ready. It selects the copy's on-demand rounds.
     #[serde(default)]
     pub round_jump_seed: Option<u64>,
+    /// The result of `--from`, until a launch has reported it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unreported_restore: Option<RestoreSummary>,
 }
 
 impl MachineHistory {
@@ -113,6 +117,21 @@ impl MachineHistory {
     /// Whether `data_dir` is a copy of a network that was running or killed.
     pub fn is_unclean_copy(&self, data_dir: &DataDir) -> Result<bool> {
         Ok(self.lacks_clean_stop && self.is_copy(data_dir)?)
+    }
+
+    /// The names in `confirmed-blocks/` of the launch that wrote this history.
+    pub fn list_launch_confirmations(&self, data_dir: &DataDir) -> Result<Vec<ConfirmedBlock>> {
+        self.marker.as_ref().map_or(Ok(Vec::new()), |marker| marker.list_confirmed_blocks(data_dir))
+    }
+
+    /// Stores the history with a new marker, and with the confirmations of the previous one.
+    pub fn renew_marker(&mut self, data_dir: &DataDir, gateway_count: u16) -> Result<()> {
+        self.list_launch_confirmations(data_dir)?
+            .into_iter()
+            .for_each(|block| self.record_confirmation(block));
+        let marker = self.marker.insert(DirectoryMarker::create_marker(data_dir, gateway_count)?).clone();
+        self.write_to(data_dir)?;
+        marker.remove_other_markers(data_dir)
     }
 
     pub fn record_confirmation(&mut self, block: ConfirmedBlock) {

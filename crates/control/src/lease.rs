@@ -3,24 +3,33 @@
 //! A free lock proves that its holder has ended only within one *lock domain*: a local disk, or one mount of any other
 //! file system in one boot of one kernel. The lease names its holder's domain, and has a counter that the holder increments. A process of
 //! another domain takes the holder for ended only once the file is removed, or the counter has stood still for
-//! `EXPIRY_TIMEOUT`. No wall clock is compared. `journal/lock-domains.md` has the options.
+//! `EXPIRY_TIMEOUT`. Nodes can outlast
+//! a frozen holder, so their logs must stand still too. No wall clock is compared. `journal/lock-domains.md` has the options.
 //!
 //! The file is one line, `DOMAIN HOLDER COUNTER`, which a renewal overwrites in place.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write as _};
 use std::os::unix::fs::{FileExt as _, MetadataExt as _, OpenOptionsExt as _};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use rustix::fs::FsWord;
 use wildgate_directory::boot_id::get_boot_id;
-use wildgate_directory::data_dir::{DataDir, PRIVATE_FILE_MODE, ignore_not_found, remove_file};
+use wildgate_directory::data_dir::{
+    DataDir, PRIVATE_FILE_MODE, ignore_not_found, list_directory, remove_file,
+};
+use wildgate_directory::role::Role;
 use wildgate_directory::working_directory::expand_working_directory;
 use wildgate_node::reserve_descriptor_table;
+use wildgate_storage::LOG_FILE_NAME;
 use wildgate_types::{ByteArray, hash_parts};
+
+use crate::descriptor::NetworkDescriptor;
+use crate::history::MachineHistory;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
 /// Covers a busy disk, and the attribute caches of FUSE and NFS.
@@ -28,6 +37,9 @@ const EXPIRY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Of several processes that replace an expired lease at once, all but the last exit within this time.
 const TAKEOVER_DELAY: Duration = RENEWAL_INTERVAL.saturating_mul(4);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const LOG_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The `EXPIRED_CONTENT` of a directory without a lease whose logs have stood still.
+const EARLIER_RELEASE_CONTENT: &[u8] = b"no lease";
 /// Covers the listeners and channels of 1,000 validators, which the supervisor opens while the lease's thread runs.
 const SUPERVISOR_DESCRIPTOR_COUNT: usize = 1 << 13;
 /// ext4 and XFS. One kernel at a time mounts such a disk, and all its mounts share their locks. So a reboot, which
@@ -63,23 +75,78 @@ pub(crate) enum LeaseState {
     Expired,
 }
 
+/// Watches the modification times of the validators' logs.
+struct LogActivity<'a> {
+    data_dir: &'a DataDir,
+    next_time: Instant,
+    times: Option<BTreeMap<PathBuf, SystemTime>>,
+}
+
+impl<'a> LogActivity<'a> {
+    /// The first reading is delayed, because a cache may have times from before the nodes were killed.
+    fn new(data_dir: &'a DataDir) -> Self {
+        Self { data_dir, next_time: Instant::now() + 2 * LOG_POLL_INTERVAL, times: None }
+    }
+
+    fn has_changed(&mut self, is_last_read: bool) -> Result<bool> {
+        if Instant::now() < self.next_time && !is_last_read {
+            return Ok(false);
+        }
+        self.next_time = Instant::now() + LOG_POLL_INTERVAL;
+        let read_time = |directory: PathBuf| {
+            let time = File::open(directory.join(LOG_FILE_NAME)).ok()?.metadata().ok()?.modified().ok()?;
+            Some((directory, time))
+        };
+        let directories = list_directory(&self.data_dir.get_role_dir(Role::Validator))?;
+        let times = BTreeMap::from_iter(directories.into_iter().filter_map(read_time));
+        Ok(self.times.replace(times.clone()).is_some_and(|previous| previous != times))
+    }
+}
+
+/// Release 0.4.0 holds no lease, so only its logs show that it runs in this directory through another mount.
+fn observe_earlier_release(data_dir: &DataDir) -> Result<LeaseState> {
+    let may_run_elsewhere = || {
+        let descriptor = NetworkDescriptor::read_from(data_dir.get_path())?;
+        anyhow::Ok(
+            descriptor.supervisor_pid.is_some()
+                && descriptor.directory_inode == Some(data_dir.read_inode()?.to_string())
+                && descriptor.is_from_other_device(data_dir)?
+                && MachineHistory::read_from(data_dir)?.marker.is_none(),
+        )
+    };
+    let mut expired_content = EXPIRED_CONTENT.lock().expect("no holder of the mutex panics");
+    if expired_content.as_deref() != Some(EARLIER_RELEASE_CONTENT) && matches!(may_run_elsewhere(), Ok(true))
+    {
+        let (deadline, mut logs) = (Instant::now() + EXPIRY_TIMEOUT, LogActivity::new(data_dir));
+        while Instant::now() < deadline {
+            std::thread::sleep(POLL_INTERVAL);
+            if logs.has_changed(Instant::now() >= deadline)? {
+                return Ok(LeaseState::Renewed);
+            }
+        }
+        *expired_content = Some(EARLIER_RELEASE_CONTENT.to_vec());
+    }
+    Ok(LeaseState::Released)
+}
+
 /// Blocks for up to `EXPIRY_TIMEOUT` if the lease is from another lock domain.
 pub(crate) fn observe_lease(data_dir: &DataDir) -> Result<LeaseState> {
     let path = data_dir.get_lease_path();
     let read_content =
         || ignore_not_found(fs::read(&path)).with_context(|| format!("cannot read {}", path.display()));
-    let Some(first_content) = read_content()? else { return Ok(LeaseState::Released) };
+    let Some(first_content) = read_content()? else { return observe_earlier_release(data_dir) };
     if first_content.starts_with(compute_lock_domain(data_dir.get_path())?.as_bytes()) {
         return Ok(LeaseState::Local);
     }
     let mut expired_content = EXPIRED_CONTENT.lock().expect("no holder of the mutex panics");
-    let deadline = Instant::now() + EXPIRY_TIMEOUT;
+    let (deadline, mut logs) = (Instant::now() + EXPIRY_TIMEOUT, LogActivity::new(data_dir));
     while expired_content.as_ref() != Some(&first_content) {
         std::thread::sleep(POLL_INTERVAL);
         let is_last_read = Instant::now() >= deadline;
         match read_content()? {
             None => return Ok(LeaseState::Released),
             Some(content) if content != first_content => return Ok(LeaseState::Renewed),
+            Some(_) if logs.has_changed(is_last_read)? => return Ok(LeaseState::Renewed),
             content if is_last_read => *expired_content = content,
             Some(_) => {}
         }

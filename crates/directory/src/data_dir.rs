@@ -139,6 +139,11 @@ impl DataDir {
         ["0", "1"].map(|name| self.get_archive_dir().join(name))
     }
 
+    /// See [`crate::confirmation_file`].
+    pub fn get_confirmation_dir(&self) -> PathBuf {
+        self.0.join("confirmed-blocks")
+    }
+
     pub fn get_lock_path(&self) -> PathBuf {
         self.0.join("supervisor.lock")
     }
@@ -220,6 +225,7 @@ impl DataDir {
             self.get_settings_path(),
             self.get_history_path(),
             self.get_archive_dir(),
+            self.get_confirmation_dir(),
             self.get_rendezvous_path(),
             self.get_restored_machine_dir(),
             self.get_previous_descriptor_path(),

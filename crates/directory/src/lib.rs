@@ -2,6 +2,7 @@
 //! `docs/reference/data-directory.md` lists the files.
 
 pub mod boot_id;
+pub mod confirmation_file;
 mod confirmed_block;
 pub mod data_dir;
 pub mod disk_space;

@@ -11,7 +11,7 @@ use std::os::unix::fs::{FileExt as _, OpenOptionsExt as _};
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use wildgate_types::{Block, ByteArray, Height, Peer};
+use wildgate_types::{ByteArray, Height, Peer};
 
 use crate::ConfirmedBlock;
 use crate::boot_id::get_boot_id;
@@ -101,17 +101,8 @@ impl ReceiptFile {
         Ok(Self { file, height: read_block(directory)?.height })
     }
 
-    pub fn record_block(&mut self, block: &Block) -> io::Result<()> {
-        let record_count = block.get_end_position().0;
-        self.raise_height(ConfirmedBlock {
-            height: block.get_height(),
-            hash: block.compute_hash(),
-            record_count,
-        })
-    }
-
     /// Ignores a `block` that is not above the stored one, as while the gateway catches up.
-    fn raise_height(&mut self, block: ConfirmedBlock) -> io::Result<()> {
+    pub fn raise_height(&mut self, block: ConfirmedBlock) -> io::Result<()> {
         if block.height > self.height {
             // A file that lacks a receipt must lose its boot id.
             let remove_boot = |_: &io::Error| _ = self.file.set_len(BLOCK_BYTES as u64);

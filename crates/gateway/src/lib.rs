@@ -29,6 +29,7 @@ mod maintenance;
 mod payloads;
 mod queue_limit;
 mod read_runtime;
+mod receipt_evidence;
 mod refused_keys;
 mod repair_pacer;
 mod request_faults;
@@ -61,7 +62,6 @@ use tokio::task::JoinSet;
 use wildgate_checkpoint::{HistoryFetcher, Maintenance, RestoredChain};
 use wildgate_client::{ChainEvent, ChainObserver, Client, ClientConfig, ClockFile};
 use wildgate_consensus::{Checkpoint, LightClient};
-use wildgate_directory::receipt_file::{RECEIPT_FILE_NAME, ReceiptFile};
 use wildgate_http::{WaitingRequest, WriteRoute, serve_with_writes};
 use wildgate_node::{
     AppRecorder, BLOCKING_THREAD_KEEP_ALIVE, HttpAccess, NodeConfig, NodeContext, NodeReport,
@@ -82,6 +82,7 @@ use crate::local_log::LocalLog;
 use crate::log_trace::CommitTracer;
 use crate::payloads::{PayloadStore, add_empty_payloads};
 use crate::read_runtime::start_read_runtimes;
+use crate::receipt_evidence::ReceiptEvidence;
 use crate::request_faults::{RequestFaults, add_read_faults};
 use crate::skipped_rounds::SkippedRounds;
 use crate::state::Gateway;
@@ -128,7 +129,7 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
         core_count,
         &read_limits.backlog_runtime,
         request_faults,
-        WriteTracer::new(trace_config),
+        (WriteTracer::new(trace_config), ReceiptEvidence::open_files(&data_dir, context.confirmation_file)?),
     )?;
     let gateway = Arc::new(gateway);
     maintenance::update_retained(&gateway, &faults.borrow());
@@ -193,7 +194,7 @@ fn start_gateway(
     core_count: usize,
     read_runtime: &Handle,
     request_faults: Arc<RequestFaults>,
-    write_tracer: WriteTracer,
+    (write_tracer, receipt_evidence): (WriteTracer, ReceiptEvidence),
 ) -> anyhow::Result<Gateway> {
     let committee = chain.state.chain.get_committee().clone();
     let recorder = request_faults.get_recorder().clone();
@@ -227,13 +228,8 @@ fn start_gateway(
     let trusted_validator = trusted_validator.map(trust_validator).transpose()?;
     let activity = request_faults.activity.clone();
     let skipped_rounds = SkippedRounds::new(committee.clone(), &addresses.operators, read_runtime.clone())?;
-    let observer = create_observer(
-        log.clone(),
-        chain_index.clone(),
-        activity.clone(),
-        recorder,
-        ReceiptFile::open(&data_dir)?,
-    )?;
+    let observer =
+        create_observer(log.clone(), chain_index.clone(), activity.clone(), recorder, receipt_evidence)?;
     let clock_path = data_dir.join(wildgate_directory::data_dir::CLOCK_FILE_NAME);
     let clock_file = ClockFile::open(&clock_path, committee.get_network_id())
         .with_context(|| format!("cannot open {}", clock_path.display()))?;
@@ -294,7 +290,7 @@ fn create_observer(
     chain_index: Arc<ChainIndex>,
     activity: Arc<ActivityLog>,
     recorder: AppRecorder,
-    mut receipt_file: ReceiptFile,
+    mut receipt_evidence: ReceiptEvidence,
 ) -> anyhow::Result<ChainObserver> {
     let empty_payload = seal_batch(chain_index.get_committee(), &[])?;
     let mut commit_tracer =
@@ -307,10 +303,8 @@ fn create_observer(
                 recorder.record_beacon_use();
             }
             let has_records = |block: &&Block| block.list_headers().any(|header| header.record_count > 0);
-            if let Some(block) = commit.segment.blocks.iter().rfind(has_records)
-                && let Err(error) = receipt_file.record_block(block)
-            {
-                tracing::warn!("cannot write {RECEIPT_FILE_NAME}: {error}");
+            if let Some(block) = commit.segment.blocks.iter().rfind(has_records) {
+                receipt_evidence.record_block(block);
             }
             let commit = Arc::from(commit);
             log.push_commit(Arc::clone(&commit));

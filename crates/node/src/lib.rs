@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use wildgate_directives::{APP_COUNTER_PREFIX, AddressBook, NodeFaults};
 use wildgate_directory::ConfirmedBlock;
+use wildgate_directory::confirmation_file::ConfirmationFile;
 use wildgate_types::{Committee, Height, NodeKeys, Peer, Rank, Tuning, ValidatorIndex, View};
 
 pub use housekeeping::{HOUSEKEEPING_INTERVAL, wait_for_housekeeping};
@@ -60,6 +61,8 @@ pub struct NodeContext {
     pub trace_config: tracer::TraceConfig,
     /// A gateway updates this with each commit that has records.
     pub confirmed: watch::Sender<ConfirmedBlock>,
+    /// Only for a gateway.
+    pub confirmation_file: Option<ConfirmationFile>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

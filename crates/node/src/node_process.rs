@@ -28,6 +28,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use wildgate_directives::NodeFaults;
 use wildgate_directory::ConfirmedBlock;
+use wildgate_directory::confirmation_file::ConfirmationFile;
 use wildgate_directory::data_dir::DataDir;
 use wildgate_directory::working_directory::{enter_directory, expand_working_directory};
 use wildgate_types::{Committee, Peer};
@@ -52,6 +53,8 @@ const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(DESCRIPTOR_COUNT + 
 #[derive(Serialize, Deserialize)]
 pub struct NodeLaunch {
     pub network_dir: DataDir,
+    /// Selects the confirmation file of a gateway.
+    pub marker_id: u32,
     pub config: NodeConfig,
     pub faults: NodeFaults,
     pub trace_config: TraceConfig,
@@ -158,6 +161,15 @@ fn report_failure(mut socket: &UnixStream, create_event: fn(String) -> NodeEvent
     let _ = socket.write_all(&encode_line(&create_event(expand_working_directory(cause))));
 }
 
+/// For a failure after which no thread of this node may take another step.
+pub fn exit_with_failure(cause: &str) -> ! {
+    tracing::error!("{cause}");
+    if let Ok(socket) = io::stdin().as_fd().try_clone_to_owned() {
+        report_failure(&socket.into(), NodeEvent::Failure, cause);
+    }
+    std::process::exit(1)
+}
+
 /// Runs `run_role` for the node that the supervisor describes, until it returns.
 pub async fn run_node(run_role: impl AsyncFnOnce(NodeContext) -> Result<()>) -> Result<()> {
     // First, because a change of the user id clears the parent death signal.
@@ -202,7 +214,8 @@ async fn serve_role(
     std::mem::forget(lock);
     // Dropping a channel shuts down the socket, which `report_failure` needs after an early return.
     let mut channel = ManuallyDrop::new(Channel::new(socket.try_clone()?)?);
-    let NodeLaunch { network_dir, mut config, faults, trace_config } = channel.receive_message().await?;
+    let NodeLaunch { network_dir, marker_id, mut config, faults, trace_config } =
+        channel.receive_message().await?;
     start_tracer(config.identity, &trace_file.into(), &trace_config)
         .context("cannot map the trace buffer")?;
     #[cfg(target_env = "gnu")]
@@ -216,6 +229,10 @@ async fn serve_role(
         _ => 2 * config.addresses.validators.len() + SPARE_DESCRIPTOR_COUNT,
     })?;
     let committee = Arc::new(Committee::new(network_dir.read_genesis()?)?);
+    let confirmation_file = match config.identity {
+        Peer::Producer(index) => Some(ConfirmationFile::open_file(&network_dir, marker_id, index.0)?),
+        _ => None,
+    };
     config.data_dir = enter_directory(&config.data_dir)?;
     let (fault_sender, faults) = watch::channel(faults);
     let (report, reports) = watch::channel(NodeReport::default());
@@ -234,6 +251,7 @@ async fn serve_role(
         recorder,
         trace_config,
         confirmed,
+        confirmation_file,
     };
     channel.send_message(&NodeEvent::Acknowledgement).await?;
     // A separate task, so that the relay is not polled whenever the role wakes.

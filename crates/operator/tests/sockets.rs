@@ -67,6 +67,7 @@ impl Operators {
             tokio::spawn(run_operator(NodeContext {
                 trace_config: Default::default(),
                 confirmed: Default::default(),
+                confirmation_file: None,
                 recorder: Default::default(),
                 config,
                 committee,

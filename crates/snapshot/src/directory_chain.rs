@@ -1,10 +1,12 @@
 //! The longest chain whose records the logs of a directory have, even if those are from different moments.
 
 use anyhow::{Context, Result, bail, ensure};
+use wildgate_control::directory_marker::read_creation_time;
 use wildgate_control::history::MachineHistory;
 use wildgate_control::{ConfirmedBlock, NetworkDescriptor};
 use wildgate_directory::data_dir::DataDir;
 use wildgate_payload::restore_payload;
+use wildgate_storage::LOG_FILE_NAME;
 use wildgate_types::counts::{format_count, select_form};
 use wildgate_types::{Blob, Block, BlockData, CommitProof, Height, History, Peer, QuorumCertificate};
 
@@ -60,7 +62,7 @@ fn is_running_copy(data_dir: &DataDir, history: &MachineHistory) -> Result<bool>
 }
 
 impl StoredLogs {
-    fn has_records(&self, block: &Block) -> bool {
+    pub fn has_records(&self, block: &Block) -> bool {
         let (height, hash) = (block.get_height(), block.compute_hash());
         let holders = self.logs.iter().filter(|log| log.reader.has_block_data(height, hash));
         let required_count = self.committee.get_parameters().data_shards;
@@ -68,6 +70,19 @@ impl StoredLogs {
             || (1..)
                 .zip(holders)
                 .any(|(count, log)| count == required_count || matches!(log.owner, Peer::Producer(_)))
+    }
+
+    /// Whether the program that made this copy has created a log before `confirmed-blocks/`. Those names may then be of
+    /// records that were confirmed during the copy, which no copy needs to have.
+    fn precedes_confirmations(&self, data_dir: &DataDir) -> Result<bool> {
+        let confirmation_time = read_creation_time(&data_dir.get_confirmation_dir())?;
+        for log in &self.logs {
+            let log_time = read_creation_time(&data_dir.get_node_dir(log.owner).join(LOG_FILE_NAME))?;
+            if log_time.is_some() && log_time < confirmation_time {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// From the validators' shards, or from a gateway's copy if too few are valid.
@@ -148,8 +163,21 @@ impl StoredLogs {
             confirmed.height > start_height
                 && block.is_none_or(|block| block.compute_hash() != confirmed.hash)
         };
-        // The files of a running network's copy can be later than its logs, and so prove no loss.
+        // The other files of a running network's copy can be later than its logs, and so prove no loss.
         let incompleteness_cause = if is_running_copy(data_dir, &history)? {
+            if let Some(block) =
+                history.list_launch_confirmations(data_dir)?.into_iter().max().filter(is_missing)
+                && !self.precedes_confirmations(data_dir)?
+            {
+                bail!(
+                    "it lacks confirmed records: {} {} confirmed up to height {}, and its logs lack that block or records \
+                     up to it; copy it again with `rsync --checksum`, or delete {} to restore only the earlier records",
+                    format_count(block.record_count, "record"),
+                    select_form(block.record_count, "was", "were"),
+                    block.height,
+                    data_dir.get_confirmation_dir().display()
+                );
+            }
             Some(UNCLEAN_COPY_CAUSE.to_owned())
         } else {
             if let Some(block) =

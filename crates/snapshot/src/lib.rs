@@ -12,6 +12,7 @@ mod log_summary;
 mod log_writer;
 mod node_log;
 mod restore;
+mod segment_check;
 mod stored_floor;
 mod stored_logs;
 

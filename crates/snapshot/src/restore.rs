@@ -35,7 +35,7 @@ pub fn restore_network(
     target: &DataDir,
     scenario: &Scenario,
     has_seed: bool,
-) -> Result<RestoreSummary> {
+) -> Result<()> {
     let RestoreSource { mut manifest, chain: location } = RestoreSource::open_source(source)?;
     let nodes = list_log_dirs(scenario, &|node| target.get_node_dir(node));
     let describe_failure = || format!("cannot restore {}", source.display());

@@ -162,7 +162,8 @@ pub(crate) fn list_confirmed_blocks(
     data_dir: &DataDir,
     history: &MachineHistory,
 ) -> Result<Vec<ConfirmedBlock>> {
-    let mut blocks = Vec::from_iter(history.confirmed_blocks.iter().copied());
+    let mut blocks = history.list_launch_confirmations(data_dir)?;
+    blocks.extend(&history.confirmed_blocks);
     if !MachineHistory::has_stale_files(data_dir)? {
         blocks.extend(read_receipt_blocks(data_dir, history.started_nodes.iter().copied())?);
     }
@@ -206,6 +207,14 @@ pub fn check_resume(
                 "{owner} had no log when the network stopped, but now has the longest, as after a restore over later files; \
                  empty the directory and restore the backup again, or delete {}",
                 data_dir.get_node_dir(owner).display()
+            );
+        }
+        if let Some(height) =
+            logs.find_lost_height(data_dir, RetentionIndex::read_from(data_dir)?.get_audited_height())?
+        {
+            bail!(
+                "the network cannot recover: too few nodes have the sealed block or records of height {height}; restore the \
+                 files *.blocks and *.data beside each {LOG_FILE_NAME}, or use --from SNAPSHOT with another --data-dir"
             );
         }
         let Some(cause) = logs.find_loss(history, list_confirmed_blocks(data_dir, history)?) else {

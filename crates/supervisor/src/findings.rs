@@ -11,7 +11,7 @@ use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
 use wildgate_api::Problem;
 use wildgate_directory::data_dir::{
-    READABLE_DIRECTORY_MODE, READABLE_FILE_MODE, create_directories, recreate_file, remove_directory,
+    READABLE_DIRECTORY_MODE, READABLE_FILE_MODE, create_directories, recreate_file,
 };
 use wildgate_findings::FindingList;
 use wildgate_trace::Event;
@@ -87,7 +87,7 @@ impl Supervisor {
         let file = FindingsFile { format_version: FINDINGS_FORMAT_VERSION, list: &list };
         let write_file = || -> anyhow::Result<()> {
             self.environment.lock.check_held()?;
-            remove_directory(&data_dir.get_trace_dir())?;
+            crate::trace::remove_trace_files(data_dir)?;
             create_directories(&data_dir.get_observation_dir(), READABLE_DIRECTORY_MODE)?;
             let mut output = recreate_file(&data_dir.get_findings_path(), READABLE_FILE_MODE)?;
             Ok(output.write_all(&serde_json::to_vec_pretty(&file)?)?)

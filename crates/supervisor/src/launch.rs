@@ -20,11 +20,11 @@ use wildgate_control::launcher_pipe::{
 use wildgate_control::lock::{acquire_lock, set_expired_lease};
 use wildgate_control::settings::Settings;
 use wildgate_control::signals::StopSignals;
-use wildgate_control::snapshot::{RestoreSummary, remove_interrupted_restore};
+use wildgate_control::snapshot::remove_interrupted_restore;
 use wildgate_control::temporary_dir::TemporaryDataDir;
 use wildgate_directory::data_dir::{
-    DataDir, KeyFile, ignore_not_found, is_present, open_log, remove_directory, remove_empty_directory,
-    remove_file, write_json_durably,
+    DataDir, KeyFile, ignore_not_found, is_present, open_log, remove_empty_directory, remove_file,
+    write_json_durably,
 };
 use wildgate_directory::ownership::switch_to_network_owner;
 use wildgate_directory::role::Role;
@@ -42,7 +42,7 @@ use crate::pair_keys::PairKeyIssuer;
 use crate::restored_machine::LogComparison;
 use crate::resume::{check_directory, record_launch, select_instance_id};
 use crate::sockets::{Listeners, bind_listeners, create_control_request, create_node_requests};
-use crate::trace::{MachineTrace, TraceCollector};
+use crate::trace::{MachineTrace, TraceCollector, remove_trace_files};
 use crate::{LifecyclePhase, NetworkClock, State, Supervisor, control, retention};
 
 const MAX_LISTED_PENDING_COUNT: usize = 5;
@@ -61,14 +61,14 @@ async fn serve_as_supervisor() -> Result<()> {
         .then(|| TemporaryDataDir::open_directory(request.data_dir.get_path()))
         .transpose()?;
     leave_launcher_group(&request)?;
-    let (supervisor, listener, restore_summary) =
+    let (supervisor, listener) =
         prepare_supervisor(&request).await.inspect_err(|error| send_launch_result(Err(error)))?;
     let log_stop = |cause| {
         tracing::info!("stopping after {cause}");
         Ok(())
     };
     let result = tokio::select! {
-        result = supervisor.run_network(restore_summary, request.election_delay) => result,
+        result = supervisor.run_network(request.election_delay) => result,
         result = control::serve_control(Arc::clone(&supervisor), listener) => result,
         never = supervisor.monitor_disk() => match never {},
         _ = signals.receive_signal() => log_stop("a signal"),
@@ -121,9 +121,7 @@ fn load_settings(data_dir: &DataDir, request: &LaunchRequest) -> Result<(Setting
 }
 
 /// Takes the directory, binds every port and creates the node tasks. No process is started yet.
-async fn prepare_supervisor(
-    request: &LaunchRequest,
-) -> Result<(Arc<Supervisor>, TcpListener, Option<RestoreSummary>)> {
+async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>, TcpListener)> {
     if !request.cores.is_empty() {
         pin_to_cores(&request.cores)?;
     }
@@ -139,11 +137,9 @@ async fn prepare_supervisor(
     set_expired_lease(request.expired_lease.clone());
     let lock = acquire_lock(data_dir).await?;
     remove_interrupted_restore(data_dir)?;
-    let restore_summary = request
-        .source
-        .as_ref()
-        .map(|source| restore_network(source, data_dir, &request.scenario, request.has_seed))
-        .transpose()?;
+    if let Some(source) = &request.source {
+        restore_network(source, data_dir, &request.scenario, request.has_seed)?;
+    }
     let (stored_settings, mut history) = load_settings(data_dir, request)?;
     lock.record_owner(data_dir)?;
     separate_hard_links(data_dir, &stored_settings.scenario, lock)?;
@@ -154,15 +150,15 @@ async fn prepare_supervisor(
         settings.instance_id = Some(select_instance_id(data_dir, &request.data_dir, &settings, &history)?);
     }
     let directory_inode = (!settings.is_spread()).then(|| data_dir.read_inode()).transpose()?;
-    remove_file(&data_dir.get_findings_path())?;
-    remove_directory(&data_dir.get_trace_dir())?;
-    remove_empty_directory(&data_dir.get_observation_dir())?;
     check_descriptor_limit(
         settings.count_required_descriptors(),
         settings.scenario.get_node_count(Role::Validator),
     )?;
     let lost_votes = check_directory(data_dir, &settings, &history)?;
     history.unproven_validators.extend(lost_votes.keys().map(|index| (*index, Disk::Rollback)));
+    remove_file(&data_dir.get_findings_path())?;
+    remove_trace_files(data_dir)?;
+    remove_empty_directory(&data_dir.get_observation_dir())?;
     let plan = FaultPlan::create_empty(history.lasting.clone());
     let (network_id, tuning) = (data_dir.read_genesis()?.compute_network_id(), settings.compute_tuning());
     let mut addresses = NetworkAddresses {
@@ -190,6 +186,7 @@ async fn prepare_supervisor(
     record_launch(data_dir, &addresses.settings, &mut history)?;
     let address_book = addresses.create_descriptor(&plan.lasting).build_address_book();
     retention::create_index(data_dir, &addresses.settings)?;
+    let marker_id = history.marker.as_ref().expect("`record_launch` has created it").get_id();
     let state = State {
         retention: retention::RetentionFloors::read_from(data_dir, &addresses.settings.scenario)?,
         replica: Replica::open_replica(data_dir, &addresses.settings, &history)?,
@@ -216,6 +213,7 @@ async fn prepare_supervisor(
             address_book,
             pair_keys: PairKeyIssuer::new(&identities),
             lock,
+            marker_id,
             trace: machine_trace,
             status_changed: Notify::new(),
             progress_reported: Notify::new(),
@@ -234,7 +232,7 @@ async fn prepare_supervisor(
         let keys = KeyFile::read_from(&data_dir.get_key_path(identity))?.keys;
         supervisor.add_node(identity, keys, listeners, min_vote.unwrap_or_default());
     }
-    Ok((supervisor, control_listener, restore_summary))
+    Ok((supervisor, control_listener))
 }
 
 fn bind_ports(
@@ -269,16 +267,17 @@ fn check_and_fsync_files(data_dir: &DataDir, is_generated: bool) -> Result<()> {
 
 impl Supervisor {
     /// Returns only an error, or when the data directory is removed.
-    async fn run_network(
-        self: &Arc<Self>,
-        restore_summary: Option<RestoreSummary>,
-        election_delay: Option<Duration>,
-    ) -> Result<()> {
+    async fn run_network(self: &Arc<Self>, election_delay: Option<Duration>) -> Result<()> {
         let report_launch = async {
             let descriptor = self.launch_nodes(election_delay).await?;
             let initial_state = self.get_network_state();
             let launch_height = initial_state.committed_height;
+            let restore_summary = self.state.lock().history.unreported_restore.clone();
             send_launch_result(Ok(LaunchResponse { descriptor, initial_state, restore_summary }));
+            {
+                let state = &mut *self.state.lock();
+                state.is_history_stored &= state.history.unreported_restore.take().is_none();
+            }
             self.wait_for_log_comparison().await?;
             self.enforce_retention(launch_height).await
         };

@@ -123,6 +123,8 @@ pub(crate) struct NodeEnvironment {
     pub address_book: AddressBook,
     pub pair_keys: PairKeyIssuer,
     pub lock: &'static DirectoryLock,
+    /// That of this launch.
+    pub marker_id: u32,
     pub trace: Arc<MachineTrace>,
     /// Notified when a node starts, exits, or changes its readiness or its counts of the app's requests.
     pub status_changed: Notify,
@@ -434,6 +436,7 @@ impl NodeTask {
         };
         let launch = NodeLaunch {
             network_dir: data_dir.clone(),
+            marker_id: self.environment.marker_id,
             config,
             faults: self.directive.faults.clone(),
             trace_config,

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use wildgate_control::NetworkDescriptor;
 use wildgate_control::addresses::derive_instance_id;
-use wildgate_control::directory_marker::DirectoryMarker;
 use wildgate_control::history::MachineHistory;
 use wildgate_control::settings::Settings;
 use wildgate_directory::data_dir::DataDir;
@@ -70,11 +69,9 @@ pub(crate) fn record_launch(
         && !history.started_nodes.is_empty()
         && history.is_copy(data_dir)?;
     record_beacon_continuity(data_dir, settings, history)?;
-    let marker = DirectoryMarker::create_marker(data_dir)?;
-    (history.marker, history.lacks_clean_stop) = (Some(marker.clone()), true);
+    history.lacks_clean_stop = true;
     history.empty_nodes.clear();
-    history.write_to(data_dir)?;
-    marker.remove_other_markers(data_dir)
+    history.renew_marker(data_dir, scenario.get_node_count(Role::Gateway))
 }
 
 /// A copy cannot know which rounds its original has published since, so its nodes must not rely on what they have stored.
@@ -107,9 +104,8 @@ impl Supervisor {
         history.empty_nodes = state.nodes.keys().copied().filter(lacks_log).collect();
         self.environment.lock.check_held()?;
         // Then a backup from before the stop, which is restored over the directory, has to create its marker again.
-        let marker = DirectoryMarker::create_marker(data_dir)?;
-        history.marker = Some(marker.clone());
-        self.store_history(state, history)?;
-        marker.remove_other_markers(data_dir)
+        history.renew_marker(data_dir, 0)?;
+        state.history = history;
+        Ok(())
     }
 }

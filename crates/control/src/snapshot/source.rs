@@ -47,7 +47,7 @@ impl RestoreSource {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RestoreSummary {
     pub source: PathBuf,
     pub record_count: u64,

@@ -12,7 +12,7 @@ use wildgate_directory::data_dir::{
 };
 use wildgate_scenario::Scenario;
 
-use super::SnapshotManifest;
+use super::{RestoreSummary, SnapshotManifest};
 use crate::history::MachineHistory;
 use crate::placement::Placement;
 use crate::settings::Settings;
@@ -50,13 +50,13 @@ pub fn remove_interrupted_restore(data_dir: &DataDir) -> Result<()> {
 
 /// Creates the network of `manifest` in `target`, with its own tokens and instance id. Requires the lock of `target`.
 /// `write_logs` must durably write the logs of the validators and gateways.
-pub fn create_restored_network<T>(
+pub fn create_restored_network(
     target: &DataDir,
     manifest: &SnapshotManifest,
     scenario: &Scenario,
     has_seed: bool,
-    write_logs: impl FnOnce() -> Result<T>,
-) -> Result<T> {
+    write_logs: impl FnOnce() -> Result<RestoreSummary>,
+) -> Result<()> {
     check_restore_target(target)?;
     let mut settings = Settings::new(scenario.clone(), Placement::create_local(), None);
     settings.has_duplicate_share = manifest.has_duplicate_share;
@@ -72,12 +72,10 @@ pub fn create_restored_network<T>(
         settings.write_static_files(target, &manifest.genesis, &manifest.keys)?;
         manifest.write_node_files(&|node| target.get_node_dir(node))?;
         manifest.write_prefixes(target, settings.copy_id)?;
-        let result = write_logs()?;
-        history.write_to(target)?;
+        MachineHistory { unreported_restore: Some(write_logs()?), ..history }.write_to(target)?;
         fs::rename(target.get_pending_settings_path(), target.get_settings_path())
             .and_then(|()| fsync_paths(&[target.get_path().to_owned()]))
-            .with_context(|| format!("cannot write {}", target.get_settings_path().display()))?;
-        Ok(result)
+            .with_context(|| format!("cannot write {}", target.get_settings_path().display()))
     };
     // This frees a full disk. If it fails too, the next launch repeats it.
     write_files().inspect_err(|_| _ = remove_interrupted_restore(target))

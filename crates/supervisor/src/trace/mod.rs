@@ -34,6 +34,7 @@ use self::machine::PageQuery;
 pub(crate) use self::machine::{MachineTrace, ProcessTrace};
 pub(crate) use self::routes::{MACHINE_TRACE_PATH, get_machine_trace, get_trace};
 use self::store::TraceStore;
+pub(crate) use self::store::remove_trace_files;
 use crate::Supervisor;
 
 const DRAIN_INTERVAL: Duration = Duration::from_millis(250);

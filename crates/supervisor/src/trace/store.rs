@@ -7,12 +7,25 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use wildgate_directory::data_dir::{
-    PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directories, recreate_file,
+    DataDir, PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directories, list_directory, recreate_file,
+    remove_empty_directory, remove_file,
 };
 
 /// A reader gets one segment at a time.
 const MAX_SEGMENT_BYTES: u64 = 4 << 20;
 const MIN_SEGMENT_COUNT: u64 = 8;
+const SEGMENT_SUFFIX: &str = ".bin";
+
+/// Keeps any other file: releases up to 0.4.0 left that directory to the user.
+pub(crate) fn remove_trace_files(data_dir: &DataDir) -> anyhow::Result<()> {
+    let is_segment = |path: &&PathBuf| {
+        let offset = path.file_name().and_then(|name| name.to_str()?.strip_suffix(SEGMENT_SUFFIX));
+        offset.is_some_and(|offset| offset.parse::<u64>().is_ok())
+    };
+    let directory = data_dir.get_trace_dir();
+    list_directory(&directory)?.iter().filter(is_segment).try_for_each(|path| remove_file(path))?;
+    remove_empty_directory(&directory)
+}
 
 /// An offset counts the bytes since the launch. Each append is a whole number of entries.
 pub(super) struct TraceStore {
@@ -39,7 +52,7 @@ impl TraceStore {
     }
 
     fn get_segment_path(&self, offset: u64) -> PathBuf {
-        self.directory.join(format!("{offset}.bin"))
+        self.directory.join(format!("{offset}{SEGMENT_SUFFIX}"))
     }
 
     pub fn get_first_offset(&self) -> u64 {

@@ -1,0 +1,159 @@
+"""No launch starts from a copy that lacks a record which was confirmed before the copy was made."""
+
+import json
+import os
+import shutil
+import signal
+import socket
+from pathlib import Path
+
+import pytest
+
+from harness.conditions import require_setup, wait_until
+from harness.copies import assert_launch_is_refused, copy_files
+from harness.processes import list_process_tree, run_tool, send_signal
+
+FIXTURE_DIRECTORY = Path(__file__).parents[2] / "crates/cli/tests/fixtures"
+
+
+def copy_paused_network(network, *command):
+    """No file disappears during the copy."""
+    pids = list_process_tree(network.descriptor["supervisor_pid"])
+    send_signal(pids, signal.SIGSTOP)
+    try:
+        run_tool(*command)
+    finally:
+        send_signal(pids, signal.SIGCONT)
+
+
+def has_creation_times(directory):
+    return run_tool("stat", "--format=%W", directory).strip() not in ("0", "-", "?")
+
+
+@pytest.mark.needs("rsync")
+@pytest.mark.parametrize("command", ["cp -a", "rsync -a --checksum --delete", "rsync -a --checksum --inplace --delete"])
+def test_copy_over_killed_original_is_resumed(network, create_network, command):
+    if "--delete" in command and not has_creation_times(network.directory):
+        pytest.skip("needs a file system with creation times")
+    backup = create_network("backup")
+    network.save_values(range(5))
+    copy_paused_network(network, "cp", "-a", network.directory, backup.directory)
+    network.save_values(range(5, 10))
+    network.kill_nodes()
+    run_tool(*command.split(), f"{backup.directory}/.", network.directory)
+    assert_launch_is_refused(network, "cannot be proven complete")
+
+
+@pytest.mark.needs("rsync")
+def test_restore_after_second_rsync_lacks_records(network, create_network):
+    """The second pass skips each file that the first has copied, as if none had changed its size or its second."""
+    backup, restored = create_network("backup"), create_network("restored")
+    command = ["rsync", "--archive", "--delete", f"{network.directory}/", backup.directory]
+    network.save_values(range(5))
+    copy_paused_network(network, *command)
+    network.save_values(range(5, 10))
+    copy_paused_network(network, *command, "--ignore-existing")
+    network.stop_nodes()
+    assert_launch_is_refused(restored, "10 records were confirmed", "--from", backup.directory)
+
+    shutil.rmtree(backup.directory / "confirmed-blocks")
+    assert "not proven complete" in restored.launch_nodes("--from", backup.directory).stderr
+    assert restored.read_values() == list(range(5))
+
+
+def test_copy_need_not_have_the_records_from_during_the_copy(network, create_network):
+    if not has_creation_times(network.directory):
+        pytest.skip("needs a file system with creation times")
+    copy, restored = create_network("copy"), create_network("restored")
+    network.save_values(range(5))
+    copy_files(network, copy)
+    shutil.rmtree(copy.directory / "confirmed-blocks", ignore_errors=True)
+    network.save_values(range(5, 10))
+    copy_files(network, copy, "confirmed-blocks/*")
+    network.stop_nodes()
+    assert "not proven complete" in restored.launch_nodes("--from", copy.directory).stderr
+    assert restored.read_values() == list(range(5))
+
+
+def test_killed_network_without_gateway_keeps_its_confirmations(network, create_network):
+    backup = create_network("backup")
+    network.save_values(range(5))
+    copy_files(network, backup)
+    network.save_values(range(5, 10))
+    network.kill_nodes()
+    shutil.rmtree(network.directory / "gateways")
+    copy_files(backup, network, "validators/*/*")
+    assert_launch_is_refused(network, "10 records were confirmed")
+
+
+def seal_first_segment(network):
+    def has_sealed():
+        network.save_values([os.urandom(24 << 10).hex()])
+        return all(list(path.parent.glob("0000000001-*.blocks")) for path in network.directory.glob("*/*/chain.log"))
+
+    require_setup(wait_until(has_sealed, 90), "a node has sealed no segment")
+    has_rotated = wait_until(lambda: not list(network.directory.glob("*/*/chain.new")), 30)
+    require_setup(has_rotated, "a node is still sealing")
+
+
+def test_hard_link_copy_of_running_network_is_unrestorable(start_network, create_network):
+    network, copy = start_network('[tuning]\nsegment_size = "256KiB"'), create_network("copy")
+    network.save_values(range(10))
+    copy_paused_network(network, "cp", "-al", network.directory, copy.directory)
+    seal_first_segment(network)
+    network.save_values(range(10))
+    network.stop_nodes()
+    assert_launch_is_refused(copy, "cannot be proven complete")
+    restored = create_network("restored")
+    restored.assert_launch("--from", copy.directory)
+    assert restored.read_values()[:10] == list(range(10))
+
+
+def test_copy_without_segments_starts(start_network, create_network):
+    network = start_network('[tuning]\nsegment_size = "256KiB"')
+    seal_first_segment(network)
+    network.save_values(range(10))
+    values = network.read_values()
+    network.stop_nodes()
+    for name in "blocks", "data":
+        copy = create_network(name)
+        shutil.copytree(network.directory, copy.directory, ignore=shutil.ignore_patterns(f"*.{name}"))
+        assert_launch_is_refused(copy, "too few nodes have the sealed block or records")
+    copy_files(network, copy, "gateways/0/*.data")
+    copy.assert_launch()
+    assert copy.read_values() == values
+
+
+def test_failed_launch_drops_restore_warning(network, create_network):
+    copy, restored = create_network("copy"), create_network("restored")
+    network.save_values(range(5))
+    copy_files(network, copy)
+    network.stop_nodes()
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        result = restored.launch_nodes("--from", copy.directory, "--port", listener.getsockname()[1])
+    require_setup(result.returncode == 1, "the port was free")
+    assert "not proven complete" in restored.launch_nodes().stderr
+    restored.stop_nodes()
+    assert "restored" not in restored.launch_nodes().stderr
+
+
+def test_resume_deletes_foreign_trace_directory(create_network):
+    network = create_network()
+    shutil.copytree(FIXTURE_DIRECTORY / "release-0.4.0/killed/data", network.directory)
+    path = network.directory / "logs/trace/checkout.json"
+    path.parent.mkdir(parents=True)
+    path.write_text("{}")
+    network.assert_launch()
+    network.save_values([0])
+    network.read_trace()
+    network.assert_command("down")
+    assert list(path.parent.glob("*")) == [path]
+
+
+@pytest.mark.open_bug("the copy was started")
+def test_running_copy_of_earlier_release_is_refused(create_network):
+    """The fixture is a copy of a network that had not stopped."""
+    network = create_network()
+    shutil.copytree(FIXTURE_DIRECTORY / "release-0.4.0/killed/data", network.directory)
+    require_setup(json.loads((network.directory / "network.json").read_text())["supervisor_pid"], "it had stopped")
+    assert network.launch_nodes().returncode == 1, "the copy was started"
