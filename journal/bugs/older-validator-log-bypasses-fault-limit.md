@@ -4,7 +4,7 @@
 - **Symptom:** It restarted from the copy and voted. A wipe of a second validator of four was accepted, and confirmed records were unreadable.
 - **Cause:** An older log is a valid log, and only a peer could show the validator a later vote of its own.
 - **Fix:** A log whose inode, size or modification time has changed since its process ended counts as rolled back. That may be harmless, so it does not make the validator abstain: a `touch` of `f + 1` logs would end the network.
-  The validator abstains if its log is below `min_vote`. That is its last reported vote, or at a launch on one machine its vote in another log's certificate.
-  The first version reported the vote that the log's reader had. That includes records which an exit loses, so a crash under load would have made intact validators abstain. Only a vote after its fsync is reported.
-- **Cost:** One copy of the voting state per fsync, after the vote has left, and one `stat` per stopped validator in each pass of the supervisor. A validator that lost only the votes of its last second counts as rolled back, but votes until a peer shows it one.
-- **Tests:** `test_older_validator_log_bypasses_fault_limit`, `test_resumed_validator_abstains_with_an_older_log`, `test_touched_logs_lose_no_voting_state`.
+  The validator abstains if its log is below `min_vote`. That is the last vote of its previous process, or at a launch on one machine its vote in another log's certificate.
+  The first version reported the vote that the log's reader had. That includes records which an exit loses, so a crash under load would have made intact validators abstain. The second reported only fsynced votes, but once a second, and so missed a corrupt last write. Now the validator stores the rank in the memory that it shares with the supervisor, between the fsync and the sending.
+- **Cost:** One copy of the voting state and one store per fsync, and one `stat` per stopped validator in each pass of the supervisor. A stop of one of several machines stores those ranks in `history.json`. A power loss leaves no record of a vote outside the log, short of a second fsync per vote. Only a certificate then shows an older log.
+- **Tests:** `test_older_validator_log_bypasses_fault_limit`, `test_resumed_validator_abstains_with_an_older_log`, `test_lost_last_vote_makes_the_validator_abstain`, `test_older_log_on_a_machine_that_was_down` (an expected failure after a kill), `test_touched_logs_lose_no_voting_state`.

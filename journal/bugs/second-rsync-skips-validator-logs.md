@@ -10,3 +10,8 @@
 - **Cost:** For about 1 s after a stop, those times are in the future.
 - **Test:** `test_second_rsync_skips_validator_logs`, which is expected to fail after a SIGKILL, and `test_rsync_after_short_run_skips_logs`.
 - **Closed:** `up` refuses any copy without a clean stop, and [snapshots](../snapshots.md) back up a running network. The test passes.
+
+## `--from DIR` still lacked the records
+
+A model tester showed that 0.5.0 restored such a copy with 5 of 10 records and only a warning, since `rsync` skips `receipt.bin` too. It now copies the
+[name of the last confirmed block](../launch-evidence.md#copies-of-a-running-network), and `--from` refuses logs without that block. Test: `test_restore_after_second_rsync_lacks_records`.

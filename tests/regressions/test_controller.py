@@ -12,7 +12,7 @@ import pytest
 
 from harness.conditions import require_setup, wait_until
 from harness.processes import run_typescript, send_signal
-from wildgate import ApiError, Network
+from wildgate import ApiError, Network, UnconfirmedFaultError
 
 LAUNCH_FAULT = '[[faults]]\ntype = "refuse_write"\nkey = "a"'
 MINORITY_DETAIL = "at most half of the validators"
@@ -27,11 +27,16 @@ def assert_refusal(response):
 
 
 def call_sdk(language, cluster, action, argument=None):
-    """`action` is "start" with a fault, "end" with an id, or "heal". Returns the result, or the status of a refusal."""
+    """`action` is "start" with a fault, "end" with an id, or "heal".
+
+    Returns the result, or an error's status or hosts.
+    """
     if language == "typescript":
         method = {"start": "startFault", "end": "endFault", "heal": "healFaults"}[action]
         call = f"sdk.Network.attach(argv[0]).{method}({json.dumps(argument)})"
-        source = f"return (await {call}.catch((error) => ({{ status: error.status ?? error.message }}))) ?? null;"
+        source = (
+            f"return (await {call}.catch((e) => e.unreachableMachines ?? {{ status: e.status ?? e.message }})) ?? null;"
+        )
         return run_typescript(source, cluster.directory)
     network = Network.attach(cluster.directory)
     try:
@@ -40,6 +45,8 @@ def call_sdk(language, cluster, action, argument=None):
         return network.end_fault(argument) if action == "end" else network.heal_faults()
     except ApiError as error:
         return {"status": error.status}
+    except UnconfirmedFaultError as error:
+        return error.unreachable_machines
 
 
 @pytest.mark.needs("root", "nft")
@@ -87,10 +94,40 @@ def test_client_changes_faults_through_majority(start_cluster, client):
     if client == "cli":
         assert cluster.machines[0].name in cluster.require_command("heal", fault_id)
     else:
-        assert call_sdk(client, cluster, "end", fault_id) is None
+        assert call_sdk(client, cluster, "end", fault_id) == [cluster.machines[0].name]
     assert cluster.call_node("/v1/records", index=1).status == 200, "the fault is in force after its end"
     cluster.end_partition()
     assert (list_fault_ids(cluster), cluster.call_node("/v1/records").status) == ([], 200)
+
+
+@pytest.mark.needs("root", "nft")
+@pytest.mark.open_bug("the acknowledged fault has ended")
+def test_fault_survives_reboot_of_an_isolated_majority(start_cluster):
+    cluster = start_cluster(3, validator_count=6, has_namespaces=True)
+    fault_id, majority = cluster.inject_fault("refuse_read"), cluster.machines[:2]
+    cluster.set_partition(majority)
+    for machine in majority:
+        machine.kill_processes()
+    cluster.start_machines(majority)
+    majority[0].wait_for_majority()
+    assert list_fault_ids(majority[0]) == [fault_id], "the acknowledged fault has ended"
+
+
+def test_sdk_ends_the_unconfirmed_fault_of_a_block(start_cluster, language):
+    cluster = start_cluster(4, validator_count=4)
+    lost = next(machine for machine in cluster.machines[2:] if machine is not cluster.find_controller())
+    lost.kill_processes()
+    if language == "typescript":
+        call = 'sdk.Network.attach(argv[0]).runWithFault({ type: "refuse_read" }, () => "the block has run")'
+        hosts = run_typescript(f"return {call}.catch((error) => error.unreachableMachines);", cluster.directory)
+    else:
+        with (
+            pytest.raises(UnconfirmedFaultError) as error,
+            Network.attach(cluster.directory).inject_fault("refuse_read"),
+        ):
+            pytest.fail("the block has run")
+        hosts = error.value.unreachable_machines
+    assert (hosts, list_fault_ids(cluster)) == ([lost.name], [])
 
 
 @pytest.mark.needs("root", "nft")
@@ -187,7 +224,7 @@ def assert_validator_stays_failed(cluster, observer):
 def test_heal_in_partition_counts_once(start_cluster, language):
     cluster = start_cluster(5, validator_count=5, has_namespaces=True)
     cluster.set_partition(cluster.machines[3:])
-    assert call_sdk(language, cluster, "heal") is None
+    assert call_sdk(language, cluster, "heal") == [machine.name for machine in cluster.machines[3:]]
     assert_validator_stays_failed(cluster, cluster.machines[1])
 
 
@@ -204,7 +241,7 @@ def test_heal_that_a_paused_machine_has_received_counts_once(start_cluster, lang
         require_setup(wait_until(lambda: not list_fault_ids(cluster), 60), "the heal has not started")
         cluster.set_partition([follower])
         send_signal(pids, signal.SIGCONT)
-        assert heal.result() is None
+        assert heal.result() == [follower.name]
     assert_validator_stays_failed(cluster, controller)
 
 

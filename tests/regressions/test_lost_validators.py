@@ -111,6 +111,45 @@ def test_resumed_validator_abstains_with_an_older_log(network, tmp_path):
     assert network.read_values() == list(range(5))
 
 
+def test_lost_last_vote_makes_the_validator_abstain(network, tmp_path):
+    """No report lies between the copy and the crash, and no peer answers afterwards."""
+    log_path = network.directory / "validators/2/chain.log"
+    network.inject_fault("crash", validators=[0])
+    network.save_values([0])
+    content = log_path.read_bytes()
+    network.save_values([1])
+    fault_id = network.inject_fault("crash", validators=[2])
+    network.inject_fault("crash", validators=[1, 3])
+    network.inject_fault("gateway_crash")
+    log_path.write_bytes(content)
+    network.end_fault(fault_id)
+    assert wait_until(lambda: count_state_losses(network), 30)
+
+
+@pytest.mark.parametrize("is_killed", [False, pytest.param(True, marks=pytest.mark.open_bug("it trusts its log"))])
+def test_older_log_on_a_machine_that_was_down(start_cluster, is_killed):
+    """No other validator runs, so none shows a certificate."""
+    cluster = start_cluster(4, validator_count=4)
+    machine, log_path = cluster.machines[2], cluster.machines[2].directory / "validators/2/chain.log"
+    cluster.inject_fault("crash", validators=[0])
+    cluster.save_values([0])
+    content = log_path.read_bytes()
+    cluster.save_values([1])
+    cluster.inject_fault("crash", validators=[1, 3])
+    cluster.inject_fault("gateway_crash")
+    if not is_killed:
+        machine.require_command("down", "--local")
+    machine.kill_processes()
+    log_path.write_bytes(content)
+    cluster.start_machines([machine])
+
+    def has_opened_log():
+        return "quorum" in str(cluster.get_state()["validators"][2]["report"]["pending"])
+
+    require_setup(wait_until(has_opened_log, 60), "validator 2 has not started")
+    assert wait_until(cluster.list_lost_validators, 10) == [2], "it trusts its log"
+
+
 def test_touched_logs_lose_no_voting_state(network):
     network.save_values([0])
     fault_id = network.inject_fault("crash", validators="all")

@@ -11,7 +11,7 @@ use wildgate_directory::data_dir::{
 use wildgate_directory::receipt_file::RECEIPT_FILE_NAME;
 use wildgate_plan::PersistentFaultState;
 use wildgate_scenario::fault::Disk;
-use wildgate_types::Peer;
+use wildgate_types::{Peer, Rank};
 
 use crate::directory_marker::DirectoryMarker;
 use crate::snapshot::RestoreSummary;
@@ -76,6 +76,9 @@ pub struct MachineHistory {
     /// Set from the first launch of a copy until the network is ready. It selects the copy's on-demand rounds.
     #[serde(default)]
     pub round_jump_seed: Option<u64>,
+    /// On one of several machines, each validator's last vote at the stop, until the next launch.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub last_votes: BTreeMap<u16, Rank>,
     /// The result of `--from`, until a launch has reported it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unreported_restore: Option<RestoreSummary>,

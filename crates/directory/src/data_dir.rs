@@ -283,6 +283,25 @@ impl DataDir {
         fsync_paths(&paths).with_context(|| format!("cannot fsync the files in {}", self.0.display()))
     }
 
+    /// Makes the nodes' files and the retained state survive a power loss, which a program that copies them does not.
+    pub fn fsync_copied_files(&self) -> Result<()> {
+        let role_dirs = [Role::Validator, Role::Gateway, Role::Operator].map(|role| self.get_role_dir(role));
+        let roots = role_dirs.into_iter().chain(self.get_retention_dirs()).chain([self.get_archive_dir()]);
+        let (mut paths, mut index) = (Vec::from_iter(roots.chain(self.get_plan_paths())), 0);
+        paths.retain(|path| path.exists());
+        while let Some(path) = paths.get(index) {
+            let entries = if path.is_dir() { list_directory(path)? } else { Vec::new() };
+            paths.extend(entries.into_iter().filter(|entry| entry.is_dir() || entry.is_file()));
+            index += 1;
+        }
+        if paths.is_empty() {
+            return Ok(());
+        }
+        (fsync_paths(&paths).and_then(|()| sync_parent_directories(&self.get_history_path())))
+            .with_context(|| format!("cannot fsync the files in {}", self.0.display()))?;
+        self.fsync_static_files()
+    }
+
     /// `keys/gateway-N.json` exists for every writer, including those without a gateway process.
     pub fn get_key_path(&self, identity: Peer) -> PathBuf {
         self.get_key_dir().join(format_file_stem(identity) + ".json")

@@ -76,7 +76,7 @@ impl Gateway {
             view: status.view,
             leader: status.leader,
             counters: self.list_counters(),
-            last_vote: None,
+            lacks_voting_state: false,
         });
     }
 }

@@ -5,6 +5,7 @@
 pub mod allocator;
 mod app_recorder;
 pub mod directive_barrier;
+pub mod durable_vote;
 pub mod heap;
 mod housekeeping;
 mod http_client;
@@ -143,9 +144,9 @@ pub struct NodeReport {
     pub leader: Option<ValidatorIndex>,
     /// Totals since the process started, such as `timeout_certificates` or `behavior.censor`.
     pub counters: BTreeMap<String, u64>,
-    /// A validator's last fsynced vote, unless it has lost its voting state. The supervisor passes it on to nobody.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub last_vote: Option<Rank>,
+    /// Whether a validator's log has no voting state that it trusts. The supervisor passes it on to nobody.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_voting_state: bool,
 }
 
 /// Counts the times that a validator has found its voting state missing or old.

@@ -35,6 +35,8 @@ pub struct TraceHeader {
     pub traced_height: AtomicU64,
     /// Of a gateway, and set by its supervisor; see `directive_barrier`.
     pub has_unread_directive: AtomicBool,
+    /// Of a validator.
+    pub durable_vote: crate::durable_vote::DurableVote,
 }
 
 pub struct TraceBuffer {

@@ -147,7 +147,6 @@ impl MachineDirectory {
             "the rendezvous has sent the invalid file name {relative_path:?}"
         );
         if self.open_file.as_ref().is_none_or(|(open_path, _)| *open_path != relative_path) {
-            self.close_file()?;
             path.parent().map_or(Ok(()), |parent| create_directories(parent, PRIVATE_DIRECTORY_MODE))?;
             let file = File::options().write(true).create_new(true).mode(PRIVATE_FILE_MODE).open(&path);
             self.open_file =
@@ -157,21 +156,15 @@ impl MachineDirectory {
         file.write_all(bytes).with_context(|| format!("cannot write {}", path.display()))
     }
 
-    /// Call it before the supervisor starts.
+    /// Call it before the supervisor starts. An fsync during the transfer could outlast the connection's timeout.
     pub fn complete_share(&mut self, is_replacement: bool) -> Result<()> {
-        self.close_file()?;
+        if self.open_file.take().is_some() {
+            self.data_dir.fsync_copied_files()?;
+        }
         if is_replacement {
             MachineHistory { has_predecessor: true, ..MachineHistory::new() }.write_to(&self.data_dir)?;
         }
         Ok(())
-    }
-
-    /// Makes the restored files durable.
-    fn close_file(&mut self) -> Result<()> {
-        let Some((relative_path, file)) = self.open_file.take() else { return Ok(()) };
-        let path = self.data_dir.get_path().join(relative_path);
-        (file.sync_all().and_then(|()| wildgate_directory::data_dir::sync_parent_directories(&path)))
-            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// Call it only after the network's processes have exited.

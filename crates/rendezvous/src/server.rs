@@ -129,8 +129,9 @@ impl RunningNetwork {
         Ok(Assignment { instance_id: self.share_template.instance_id.clone(), base_port })
     }
 
-    async fn send_share(&self, channel: &mut Channel, host: &str) -> Result<()> {
-        let share = self.share_template.select_machine(&self.network, self.find_machine(host)?)?;
+    async fn send_share(&self, channel: &mut Channel, host: &str, is_replacement: bool) -> Result<()> {
+        let share =
+            self.share_template.select_machine(&self.network, self.find_machine(host)?, is_replacement)?;
         channel.send_message(&RendezvousMessage::Share(share)).await?;
         if self.network.settings.copy_id == 0 {
             return Ok(());
@@ -341,7 +342,7 @@ impl Server {
                 let is_replacement = needs_share && network.has_started.load(Ordering::Relaxed);
                 if needs_share {
                     network.check_replacements(&[host.to_owned()])?;
-                    network.send_share(channel, host).await?;
+                    network.send_share(channel, host, is_replacement).await?;
                 }
                 if network.pending_controller.borrow().as_deref() == Some(host) {
                     self.wait_for_other_machines(host).await;

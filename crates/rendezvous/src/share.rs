@@ -4,7 +4,8 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use wildgate_control::settings::Settings;
 use wildgate_control::spread_network::SpreadNetwork;
-use wildgate_control::{DataDir, KeyFile};
+use wildgate_control::{DataDir, KeyFile, Role};
+use wildgate_directory::data_dir::write_json_durably;
 use wildgate_types::Genesis;
 
 const COMPRESSION_LEVEL: i32 = 1;
@@ -29,8 +30,19 @@ impl Share {
         Ok(Self { instance_id, is_temporary, common_files, machine: 0, keys: Vec::new() })
     }
 
-    pub fn select_machine(&self, network: &SpreadNetwork, machine: usize) -> Result<Self> {
-        let keys = network.keys.iter().filter(|key| network.settings.needs_key(machine, key.identity));
+    /// A replacement also gets the key of each gateway, since its predecessor may have adopted any.
+    pub fn select_machine(
+        &self,
+        network: &SpreadNetwork,
+        machine: usize,
+        is_replacement: bool,
+    ) -> Result<Self> {
+        let gateways = Vec::from_iter(
+            network.settings.scenario.list_identities(Role::Gateway).filter(|_| is_replacement),
+        );
+        let keys = (network.keys.iter()).filter(|key| {
+            network.settings.needs_key(machine, key.identity) || gateways.contains(&key.identity)
+        });
         Ok(Self { machine, keys: serde_json::to_vec(&Vec::from_iter(keys))?, ..self.clone() })
     }
 
@@ -39,6 +51,9 @@ impl Share {
         let (settings, genesis): (Settings, Genesis) =
             serde_json::from_slice(&zstd::decode_all(&self.common_files[..])?)?;
         let keys: Vec<KeyFile> = serde_json::from_slice(&self.keys)?;
-        Settings { machine: self.machine, ..settings }.write_files(data_dir, &genesis, &keys)
+        let settings = Settings { machine: self.machine, ..settings };
+        settings.write_files(data_dir, &genesis, &keys)?;
+        let mut other_keys = keys.iter().filter(|key| !settings.needs_key(self.machine, key.identity));
+        other_keys.try_for_each(|key| write_json_durably(&data_dir.get_key_path(key.identity), key))
     }
 }

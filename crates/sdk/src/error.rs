@@ -62,6 +62,10 @@ pub enum Error {
     UnresolvedBatch { records: Vec<Record>, source: Box<Error> },
     #[error("the batcher's task has ended")]
     BatcherClosed,
+    /// A majority has stored the start or the end of faults, but `unreachable_machines` may not have applied it. They
+    /// apply it once they answer. `fault_id` is `None` after `heal_faults`.
+    #[error("the change of faults is stored, but these machines have not confirmed it: {}", unreachable_machines.join(", "))]
+    UnconfirmedFault { fault_id: Option<wildgate_scenario::FaultId>, unreachable_machines: Vec<String> },
     /// Starting, finding, faulting or stopping a network failed.
     #[error(transparent)]
     Network(#[from] anyhow::Error),

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
 use wildgate_control::{ControlClient, LaunchOptions, NetworkDescriptor, NetworkOptions};
+use wildgate_scenario::fault::FaultChange;
 use wildgate_scenario::{Fault, FaultId, FaultRecord};
 
 use crate::endpoint::HttpEndpoint;
@@ -35,6 +36,13 @@ fn block_on_thread<T: Send>(future: impl Future<Output = anyhow::Result<T>> + Se
     let run_future = || tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future);
     std::thread::scope(|scope| scope.spawn(run_future).join())
         .map_err(|_| anyhow!("the control request panicked"))?
+}
+
+fn check_confirmation(change: FaultChange) -> Result<FaultChange, Error> {
+    if change.unreachable_machines.is_empty() {
+        return Ok(change);
+    }
+    Err(Error::UnconfirmedFault { fault_id: change.id, unreachable_machines: change.unreachable_machines })
 }
 
 impl Network {
@@ -160,19 +168,19 @@ impl Network {
         &self.descriptor
     }
 
-    /// Returns the fault's id once it is in force.
+    /// Returns the fault's id once it is in force. Fails with [`Error::UnconfirmedFault`] if a machine may lack it.
     pub async fn start_fault(&self, fault: &Fault) -> Result<FaultId, Error> {
-        Ok(self.control.start_fault(fault).await?)
+        Ok(check_confirmation(self.control.request_fault_start(fault).await?)?.get_id()?)
     }
 
     /// Does nothing if the fault has already ended.
     pub async fn end_fault(&self, id: FaultId) -> Result<(), Error> {
-        Ok(self.control.end_fault(id).await?)
+        check_confirmation(self.control.request_fault_end(Some(id)).await?).map(drop)
     }
 
     /// Ends all faults and cancels the scheduled ones.
     pub async fn heal_faults(&self) -> Result<(), Error> {
-        Ok(self.control.heal_network().await?)
+        check_confirmation(self.control.request_fault_end(None).await?).map(drop)
     }
 
     /// The faults in force, and those that ended at or after `since_unix_ms`.
@@ -185,8 +193,9 @@ impl Network {
 
     /// Returns once `fault` is in force. It ends when the guard is ended or dropped.
     pub async fn inject_fault(&self, fault: &Fault) -> Result<FaultGuard, Error> {
-        let id = self.start_fault(fault).await?;
-        Ok(FaultGuard { control: self.control.clone(), id: Some(id) })
+        let change = self.control.request_fault_start(fault).await?;
+        let guard = FaultGuard { control: self.control.clone(), id: Some(change.get_id()?) };
+        check_confirmation(change).map(|_| guard)
     }
 
     /// Runs `body` while `fault` is in force.
@@ -282,7 +291,7 @@ impl FaultGuard {
     /// Unlike dropping the guard, this reports a failure and does not block the thread.
     pub async fn end_fault(mut self) -> Result<(), Error> {
         let Some(id) = self.id.take() else { return Ok(()) };
-        Ok(self.control.end_fault(id).await?)
+        check_confirmation(self.control.request_fault_end(Some(id)).await?).map(drop)
     }
 }
 

@@ -97,6 +97,26 @@ impl Supervisor {
         self.wait_until_applied(&change, false).await.map(drop).map_err(create_server_problem)
     }
 
+    fn add_gateway(&self, KeyFile { identity, keys, .. }: KeyFile, listeners: Listeners) {
+        // The gateway has run elsewhere, so this is not its first start.
+        self.state.lock().history.started_nodes.insert(identity);
+        self.add_node(identity, keys, listeners, Default::default());
+    }
+
+    /// A replacement learns only from the plan which gateways its predecessor had adopted.
+    pub(crate) fn add_adopted_gateways(&self) -> Result<()> {
+        let (settings, adoptions) =
+            (self.get_settings(), self.state.lock().plan.lasting.gateway_adoptions.clone());
+        for (index, _) in adoptions.iter().filter(|(_, adoption)| adoption.machine == settings.machine) {
+            let identity = Role::Gateway.to_identity(*index);
+            let path = self.environment.data_dir.get_key_path(identity);
+            if !self.state.lock().nodes.contains_key(&identity) && path.exists() {
+                self.add_gateway(KeyFile::read_from(&path)?, Listeners::bind_for(settings, identity)?);
+            }
+        }
+        Ok(())
+    }
+
     /// Starts a gateway of another machine here. That machine stops it if it ever learns of the move.
     pub(crate) async fn adopt_gateway(&self, key_file: KeyFile) -> Result<String> {
         let (identity, settings, data_dir) =
@@ -123,9 +143,7 @@ impl Supervisor {
             let listeners = Listeners::bind_for(settings, identity)?;
             self.environment.lock.check_held()?;
             write_json_durably(&data_dir.get_key_path(identity), &key_file)?;
-            // The gateway has run elsewhere, so this is not its first start.
-            self.state.lock().history.started_nodes.insert(identity);
-            self.add_node(identity, key_file.keys, listeners, Default::default());
+            self.add_gateway(key_file, listeners);
         }
         let request = AdoptionRequest { gateway_index: index, machine: settings.machine };
         let body = serde_json::to_vec(&request)?.into();

@@ -154,8 +154,9 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
         settings.count_required_descriptors(),
         settings.scenario.get_node_count(Role::Validator),
     )?;
-    let lost_votes = check_directory(data_dir, &settings, &history)?;
-    history.unproven_validators.extend(lost_votes.keys().map(|index| (*index, Disk::Rollback)));
+    let mut min_votes = check_directory(data_dir, &settings, &history)?;
+    history.unproven_validators.extend(min_votes.keys().map(|index| (*index, Disk::Rollback)));
+    min_votes.append(&mut history.last_votes);
     remove_file(&data_dir.get_findings_path())?;
     remove_trace_files(data_dir)?;
     remove_empty_directory(&data_dir.get_observation_dir())?;
@@ -228,7 +229,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
         phase: watch::Sender::new(LifecyclePhase::Launching),
     });
     for (identity, listeners) in identities.into_iter().zip(listeners) {
-        let min_vote = get_validator_index(identity).and_then(|index| lost_votes.get(&index).copied());
+        let min_vote = get_validator_index(identity).and_then(|index| min_votes.get(&index).copied());
         let keys = KeyFile::read_from(&data_dir.get_key_path(identity))?.keys;
         supervisor.add_node(identity, keys, listeners, min_vote.unwrap_or_default());
     }

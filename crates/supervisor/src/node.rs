@@ -91,6 +91,9 @@ pub(crate) struct NodeStatus {
     pub is_log_unchecked: bool,
     #[serde(skip)]
     pub log_watch: LogWatch,
+    /// The next process's `NodeConfig::min_vote`.
+    #[serde(skip)]
+    pub min_vote: Rank,
     /// Whether the running process has been ready.
     pub was_ready: bool,
     /// The validator is pending below this height; see `NodeFaults::catch_up_height`.
@@ -177,7 +180,8 @@ pub(crate) fn spawn_node(
     is_log_unchecked: bool,
 ) -> NodeHandle {
     let (directive, directives) = watch::channel(Directive::default());
-    let (status_sender, status) = watch::channel(NodeStatus { is_log_unchecked, ..NodeStatus::default() });
+    let (status_sender, status) =
+        watch::channel(NodeStatus { is_log_unchecked, min_vote: config.min_vote, ..NodeStatus::default() });
     let task = NodeTask {
         environment,
         config,
@@ -264,8 +268,10 @@ impl NodeTask {
             return Ok(());
         }
         // The plan has counted this change, and a validator has to detect a rollback fault by itself.
-        self.config.min_vote = Rank::default();
-        self.status.send_modify(|status| (status.is_state_lost, status.log_watch) = (true, LogWatch::Idle));
+        self.status.send_modify(|status| {
+            (status.is_state_lost, status.log_watch, status.min_vote) =
+                (true, LogWatch::Idle, Rank::default())
+        });
         let lock = self.environment.lock;
         let change_disk = move || {
             lock.check_held()?;
@@ -426,6 +432,7 @@ impl NodeTask {
             .context("cannot start the process")?;
         let config = NodeConfig {
             is_first_start,
+            min_vote: self.status.borrow().min_vote,
             was_network_ready: self.directive.was_network_ready,
             is_launch_complete: self.directive.is_launch_complete,
             round_jump_seed: self.directive.round_jump_seed,
@@ -476,6 +483,7 @@ impl NodeTask {
             tracing::warn!(node = %self.config.identity, %error, "cannot kill the process");
         }
         self.status.send_modify(|status| {
+            status.min_vote = status.min_vote.max(process.trace.read_durable_vote());
             (status.report.is_ready, status.was_ready, status.report.pending) = (false, false, None);
             status.past_confirmed = status.confirmed.take().or(status.past_confirmed);
             self.past_counters = status.report.counters.clone();
@@ -503,9 +511,7 @@ impl NodeTask {
         for (name, count) in &self.past_counters {
             *report.counters.entry(name.clone()).or_default() += count;
         }
-        let last_vote = report.last_vote.take();
-        let lacks_voting_state = matches!(self.config.identity, Peer::Validator(_)) && last_vote.is_none();
-        self.config.min_vote = last_vote.unwrap_or_default();
+        let lacks_voting_state = std::mem::take(&mut report.lacks_voting_state);
         self.status.send_if_modified(|status| {
             let previous = std::mem::replace(&mut status.report, report);
             let report = &status.report;

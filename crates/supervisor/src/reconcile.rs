@@ -178,7 +178,9 @@ impl Supervisor {
     /// Runs until a lock file is removed, alone or with the data directory.
     pub(crate) async fn follow_plan(self: &Arc<Self>) -> Result<()> {
         while !self.environment.lock.is_removed() {
-            if let Err(error) = self.advance_plan().await.and(self.send_directives()) {
+            if let Err(error) =
+                self.advance_plan().await.and(self.add_adopted_gateways()).and(self.send_directives())
+            {
                 if *self.phase.borrow() == LifecyclePhase::Launching {
                     return Err(error);
                 }
@@ -457,7 +459,9 @@ impl Supervisor {
                     tracing::warn!("cannot set the modification times in {}: {error:#}", path.display());
                 }
             }
-            result = result.and(self.store_descriptor(state)).and(self.record_stop(state, has_descriptor));
+            result = result
+                .and(self.record_stop(state, has_descriptor))
+                .and(self.store_descriptor(state).map(drop));
         }
         if let Err(error) = result {
             tracing::error!("{error:#}");

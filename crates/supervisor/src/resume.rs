@@ -13,7 +13,7 @@ use wildgate_snapshot::{check_copy, check_resume};
 use wildgate_storage::LOG_FILE_NAME;
 use wildgate_types::{Peer, Rank};
 
-use crate::limits::check_stored_validators;
+use crate::limits::{check_stored_validators, get_validator_index};
 use crate::{State, Supervisor};
 
 /// Fails, and changes nothing, unless the directory can be resumed with every confirmed record. Returns a lost vote of
@@ -69,6 +69,9 @@ pub(crate) fn record_launch(
         && !history.started_nodes.is_empty()
         && history.is_copy(data_dir)?;
     record_beacon_continuity(data_dir, settings, history)?;
+    if history.may_be_copy(data_dir)? {
+        data_dir.fsync_copied_files()?;
+    }
     history.lacks_clean_stop = true;
     history.empty_nodes.clear();
     history.renew_marker(data_dir, scenario.get_node_count(Role::Gateway))
@@ -102,7 +105,13 @@ impl Supervisor {
         let mut history = state.collect_history();
         history.lacks_clean_stop &= !is_clean;
         history.empty_nodes = state.nodes.keys().copied().filter(lacks_log).collect();
+        // A single machine has all certificates, which show the same.
+        for (identity, node) in state.nodes.iter().filter(|_| self.has_other_machines()) {
+            let min_vote = node.handle.status.borrow().min_vote;
+            history.last_votes.extend(get_validator_index(*identity).map(|index| (index, min_vote)));
+        }
         self.environment.lock.check_held()?;
+        history.marker.iter().for_each(|marker| marker.release_space(data_dir));
         // Then a backup from before the stop, which is restored over the directory, has to create its marker again.
         history.renew_marker(data_dir, 0)?;
         state.history = history;

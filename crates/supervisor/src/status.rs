@@ -49,6 +49,9 @@ impl Supervisor {
             return state.links.get_node_status(machine, identity);
         }
         let Some(node) = state.nodes.get(&identity) else {
+            if self.environment.data_dir.get_key_path(identity).exists() {
+                return NodeStatus::default();
+            }
             let (host, index) =
                 (&self.get_settings().placement.hosts[machine], Role::split_identity(identity).1);
             let failure = format!(

@@ -35,7 +35,7 @@ use crate::entry_checks::EntryChecks;
 use crate::events::EventRecorder;
 use crate::fsync_delegate::{FsyncClient, create_fsync_channel};
 use crate::leader_forecast::LeaderForecast;
-use crate::report::{DriverStatus, read_last_vote};
+use crate::report::DriverStatus;
 use crate::requests::DriverRequest;
 use crate::segment_reads::SegmentReads;
 
@@ -393,9 +393,11 @@ impl Driver {
         let mut proposal_time = self.proposal_time.take();
         while let Some(mut envelopes) = self.group_commit.take_envelopes() {
             self.fsync_log()?;
+            if let Some(state) = self.validator.reader.get_voting_state() {
+                wildgate_node::durable_vote::record_durable_vote(state.last_voted);
+            }
             self.group_commit.update_proposal_delays(self.start_time.elapsed(), &mut envelopes);
             self.send_envelopes(envelopes);
-            *self.validator.durable_vote.lock() = read_last_vote(&self.validator.reader);
             if let Some(delay) = proposal_time.take().map(|time| self.start_time.elapsed() - time) {
                 self.validator.vote_delays.lock().record_delay(delay);
             }

@@ -46,7 +46,7 @@ use wildgate_shards::{CopyFetcher, LocalShards, OwnShardFetcher, ShardFetcher};
 use wildgate_storage::{Log, LogReader};
 use wildgate_transport::{AsyncPoller, Transport, TransportEvent};
 use wildgate_types::{
-    CommitProof, Committee, History, LogRecord, Peer, Rank, Recovery, ValidatorIndex, VotingState,
+    CommitProof, Committee, History, LogRecord, Peer, Recovery, ValidatorIndex, VotingState,
 };
 
 use crate::counters::Counters;
@@ -54,7 +54,7 @@ use crate::driver::Driver;
 use crate::history::{HistoryRequests, join_network, serve_history};
 use crate::misconduct::{MisconductStore, verify_misconduct};
 use crate::repair::RepairControl;
-use crate::report::{DriverStatus, ReportFlag, publish_reports, read_last_vote};
+use crate::report::{DriverStatus, ReportFlag, publish_reports};
 use crate::requests::{DriverRequest, PendingRequests};
 use crate::restore::{RestoredLog, restore_log};
 use crate::vote_delays::VoteDelays;
@@ -78,8 +78,6 @@ struct Validator {
     chain_verified: Notify,
     status: watch::Sender<Option<DriverStatus>>,
     report_flag: ReportFlag,
-    /// See `NodeReport::last_vote`.
-    durable_vote: Mutex<Option<Rank>>,
     misconduct: Mutex<MisconductStore>,
     vote_delays: Mutex<VoteDelays>,
     counters: Counters,
@@ -157,7 +155,6 @@ async fn serve_as_validator(context: NodeContext) -> anyhow::Result<()> {
     let validator = Arc::new(Validator {
         index,
         reader: log.get_reader(),
-        durable_vote: Mutex::new(read_last_vote(&log)),
         chain_index: Arc::new(chain_index),
         fetcher: ShardFetcher::new(
             committee.clone(),

@@ -7,8 +7,7 @@ use tokio::sync::watch;
 use wildgate_consensus::{Phase, Replica};
 use wildgate_node::heap::suspend_trims;
 use wildgate_node::{NodeReport, wait_for_housekeeping};
-use wildgate_storage::LogReader;
-use wildgate_types::{Rank, Recovery, ValidatorIndex, View};
+use wildgate_types::{Recovery, ValidatorIndex, View};
 
 use crate::Validator;
 
@@ -87,12 +86,6 @@ impl DriverStatus {
     }
 }
 
-/// For `Validator::durable_vote`. Call it only after an fsync: `reader` also shows records that an exit would lose.
-pub(crate) fn read_last_vote(reader: &LogReader) -> Option<Rank> {
-    let state = reader.get_voting_state().filter(|state| state.recovery != Recovery::Unbounded)?;
-    Some(state.last_voted)
-}
-
 fn build_report(validator: &Validator) -> Option<NodeReport> {
     // The driver changes its status first, so that is at least as new as the counters.
     let counters = validator.list_counters();
@@ -110,7 +103,8 @@ fn build_report(validator: &Validator) -> Option<NodeReport> {
         view: status.view,
         leader: Some(status.leader),
         counters,
-        last_vote: *validator.durable_vote.lock(),
+        lacks_voting_state: (validator.reader.get_voting_state())
+            .is_none_or(|state| state.recovery == Recovery::Unbounded),
     })
 }
 

@@ -26,6 +26,18 @@ public sealed class ApiException(int status, string detail, string? code = null,
 }
 
 /// <summary>
+/// A majority has stored the start or the end of faults, but <see cref="UnreachableMachines"/> may not have applied it. They apply it once they answer.
+/// </summary>
+public sealed class UnconfirmedFaultException(long? faultId, IReadOnlyList<string> unreachableMachines)
+    : WildgateException($"the change of faults is stored, but these machines have not confirmed it: {string.Join(", ", unreachableMachines)}")
+{
+    /// <summary>Null after <see cref="WildgateNetwork.HealFaultsAsync"/>.</summary>
+    public long? FaultId { get; } = faultId;
+
+    public IReadOnlyList<string> UnreachableMachines { get; } = unreachableMachines;
+}
+
+/// <summary>
 /// A write got no receipt, and may still be saved. Repeating the call with <see cref="IdempotencyKey"/>, and for a draw with
 /// <see cref="Round"/>, saves it at most once; on a network with <c>retain</c>, only within <see cref="NetworkStatus.RetryWindowS"/>.
 /// </summary>

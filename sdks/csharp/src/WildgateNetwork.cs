@@ -106,16 +106,17 @@ public sealed class WildgateNetwork : IAsyncDisposable
         ? await control.SelectMachineAsync(cancellationToken).ConfigureAwait(false) with { GatewayUrl = initialDescriptor.GatewayUrl }
         : await NetworkDescriptor.ReadFileAsync(dataDirectory, cancellationToken).ConfigureAwait(false);
 
-    /// <summary>Returns the fault's id once it is in force.</summary>
+    /// <summary>Returns the fault's id once it is in force. Throws <see cref="UnconfirmedFaultException"/> if a machine may lack it.</summary>
     public async Task<long> StartFaultAsync(Fault fault, CancellationToken cancellationToken = default) =>
-        (await control.ChangeFaultsAsync<StartedFault>(new(HttpMethod.Post, "/v1/faults", Json.Encode(fault)), cancellationToken).ConfigureAwait(false)).Id;
+        await ChangeFaultsAsync(new(HttpMethod.Post, "/v1/faults", Json.Encode(fault)), cancellationToken).ConfigureAwait(false)
+            ?? throw new WildgateException("the control API returned no fault id");
 
     /// <summary>Does nothing if the fault has already ended.</summary>
     public async Task EndFaultAsync(long faultId, CancellationToken cancellationToken = default)
     {
         try
         {
-            await control.ChangeFaultsAsync<JsonElement>(new(HttpMethod.Delete, $"/v1/faults/{faultId}"), cancellationToken).ConfigureAwait(false);
+            await ChangeFaultsAsync(new(HttpMethod.Delete, $"/v1/faults/{faultId}"), cancellationToken).ConfigureAwait(false);
         }
         catch (ApiException error) when (error.Status == 404)
         {
@@ -124,11 +125,21 @@ public sealed class WildgateNetwork : IAsyncDisposable
 
     /// <summary>Ends all faults and cancels the scheduled ones.</summary>
     public Task HealFaultsAsync(CancellationToken cancellationToken = default) =>
-        control.ChangeFaultsAsync<JsonElement>(new(HttpMethod.Delete, "/v1/faults"), cancellationToken);
+        ChangeFaultsAsync(new(HttpMethod.Delete, "/v1/faults"), cancellationToken);
 
     /// <summary>Keeps a fault in force until the result is disposed, as by <c>await using</c>.</summary>
-    public async Task<IAsyncDisposable> InjectFaultAsync(Fault fault, CancellationToken cancellationToken = default) =>
-        new FaultScope(this, await StartFaultAsync(fault, cancellationToken).ConfigureAwait(false));
+    public async Task<IAsyncDisposable> InjectFaultAsync(Fault fault, CancellationToken cancellationToken = default)
+    {
+        try
+        {
+            return new FaultScope(this, await StartFaultAsync(fault, cancellationToken).ConfigureAwait(false));
+        }
+        catch (UnconfirmedFaultException error) when (error.FaultId is { } faultId)
+        {
+            await control.ChangeFaultsAsync<FaultChange>(new(HttpMethod.Delete, $"/v1/faults/{faultId}"), cancellationToken).ConfigureAwait(false);
+            throw;
+        }
+    }
 
     /// <summary>The faults in force, and those that ended at or after <paramref name="since"/>.</summary>
     public async Task<IReadOnlyList<FaultRecord>> ListFaultsAsync(DateTimeOffset? since = null, CancellationToken cancellationToken = default)
@@ -189,7 +200,13 @@ public sealed class WildgateNetwork : IAsyncDisposable
             : throw new WildgateException($"the findings are inconclusive: unchecked_request_count is {uncheckedCount}");
     }
 
-    private sealed record StartedFault(long Id);
+    private async Task<long?> ChangeFaultsAsync(Request request, CancellationToken cancellationToken)
+    {
+        var change = await control.ChangeFaultsAsync<FaultChange>(request, cancellationToken).ConfigureAwait(false);
+        return change.UnreachableMachines is { Count: > 0 } hosts ? throw new UnconfirmedFaultException(change.Id, hosts) : change.Id;
+    }
+
+    private sealed record FaultChange(long? Id = null, IReadOnlyList<string>? UnreachableMachines = null);
 
     private sealed record ReleasedRound(long Round);
 

@@ -149,10 +149,11 @@ internal static class NetworkTests
     public static async Task UseNetworkWithoutItsFirstMachine()
     {
         await using var network = await WildgateNetwork.AttachAsync();
-        await using (await network.InjectFaultAsync(new(FaultType.LoseResponse) { Count = 2 }))
-        {
-            await network.Client.SubmitRecordsAsync([Bet]);
-        }
+        var error = await CheckThrowsAsync<UnconfirmedFaultException>(() => network.StartFaultAsync(new(FaultType.LoseResponse) { Count = 2 }));
+        CheckEqual("127.0.41.1", error.UnreachableMachines.Single());
+        await network.Client.SubmitRecordsAsync([Bet]);
+        await CheckThrowsAsync<UnconfirmedFaultException>(() => network.EndFaultAsync(error.FaultId.GetValueOrDefault()));
+        await CheckThrowsAsync<UnconfirmedFaultException>(() => network.InjectFaultAsync(new(FaultType.RefuseRead)));
         CheckEqual((1, 0), (await network.Client.ReadRecordsAsync().CountAsync(), (await network.ListFaultsAsync()).Count));
     }
 

@@ -35,6 +35,21 @@ export class ConnectionError extends WildgateError {
   }
 }
 
+/**
+ * A majority has stored the start or the end of faults, but `unreachableMachines` may not have applied it.
+ * They apply it once they answer.
+ */
+export class UnconfirmedFaultError extends WildgateError {
+  constructor(
+    /** Undefined after `healFaults`. */
+    readonly faultId: number | undefined,
+    readonly unreachableMachines: string[],
+  ) {
+    const hosts = unreachableMachines.join(", ");
+    super(`the change of faults is stored, but these machines have not confirmed it: ${hosts}`);
+  }
+}
+
 export class TimeoutError extends WildgateError {}
 
 /**

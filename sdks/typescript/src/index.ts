@@ -2,7 +2,14 @@
 
 export { Client, type ClientOptions, type ReadOptions, type RecordFilter } from "./client.js";
 export type { NetworkDescriptor } from "./descriptor.js";
-export { ApiError, PartialWriteError, TimeoutError, UnknownOutcomeError, WildgateError } from "./errors.js";
+export {
+  ApiError,
+  PartialWriteError,
+  TimeoutError,
+  UnconfirmedFaultError,
+  UnknownOutcomeError,
+  WildgateError,
+} from "./errors.js";
 export type * from "./faults.js";
 export type * from "./findings.js";
 export type * from "./model.js";

@@ -6,7 +6,7 @@ import { resolve } from "node:path";
 import { Client } from "./client.js";
 import { ControlClient } from "./control.js";
 import { type NetworkDescriptor, readDescriptor, readRunningDescriptor } from "./descriptor.js";
-import { ApiError, WildgateError } from "./errors.js";
+import { ApiError, UnconfirmedFaultError, WildgateError } from "./errors.js";
 import type { Fault, FaultRecord } from "./faults.js";
 import type { Finding } from "./findings.js";
 import { checkGatewayAddress } from "./gateway-address.js";
@@ -157,15 +157,26 @@ export class Network {
     return this.#dataDir === undefined ? this.#descriptor : readDescriptor(this.#dataDir);
   }
 
-  /** Returns the fault's id once it is in force. */
+  async #changeFaults(method: "POST" | "DELETE", path: string, fault?: Fault): Promise<number | undefined> {
+    const change = await this.#control.changeFaults<{ id?: number; unreachable_machines?: string[] }>(
+      method,
+      path,
+      fault,
+    );
+    if (change.unreachable_machines?.length)
+      throw new UnconfirmedFaultError(change.id, change.unreachable_machines);
+    return change.id;
+  }
+
+  /** Returns the fault's id once it is in force. Throws `UnconfirmedFaultError` if a machine may lack it. */
   async startFault(fault: Fault): Promise<number> {
-    return (await this.#control.changeFaults<{ id: number }>("POST", "/v1/faults", fault)).id;
+    return Number(await this.#changeFaults("POST", "/v1/faults", fault));
   }
 
   /** Does nothing if the fault has already ended. */
   async endFault(faultId: number): Promise<void> {
     try {
-      await this.#control.changeFaults("DELETE", `/v1/faults/${faultId}`);
+      await this.#changeFaults("DELETE", `/v1/faults/${faultId}`);
     } catch (error) {
       if (!(error instanceof ApiError && error.status === 404)) throw error;
     }
@@ -173,12 +184,18 @@ export class Network {
 
   /** Ends all faults and cancels the scheduled ones. */
   async healFaults(): Promise<void> {
-    await this.#control.changeFaults("DELETE", "/v1/faults");
+    await this.#changeFaults("DELETE", "/v1/faults");
   }
 
   /** Keeps `fault` in force while `callback` runs. */
   async runWithFault<T>(fault: Fault, callback: () => T | Promise<T>): Promise<T> {
-    const faultId = await this.startFault(fault);
+    const faultId = await this.startFault(fault).catch(async (error: unknown) => {
+      if (error instanceof UnconfirmedFaultError)
+        await this.endFault(Number(error.faultId)).catch((endError: unknown) => {
+          if (!(endError instanceof UnconfirmedFaultError)) throw endError;
+        });
+      throw error;
+    });
     try {
       return await callback();
     } finally {

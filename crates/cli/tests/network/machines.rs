@@ -349,7 +349,13 @@ async fn the_rust_sdk_changes_faults_only_with_a_majority() {
     let fault = serde_json::from_value(json!({"type": "refuse_write"})).unwrap();
     cluster.kill_machine(0);
     let network = wildgate_sdk::Network::attach(cluster.root.get_data_dir()).unwrap();
-    let fault_id = network.start_fault(&fault).await.unwrap();
+    network.inject_fault(&fault).await.err().expect("machine 0 has not confirmed the fault");
+    let Err(wildgate_sdk::Error::UnconfirmedFault { fault_id: Some(fault_id), unreachable_machines }) =
+        network.start_fault(&fault).await
+    else {
+        panic!("machine 0 has not confirmed the fault")
+    };
+    assert_eq!(unreachable_machines, cluster.hosts[..1]);
 
     cluster.kill_machine(1);
     let start_error = network.start_fault(&fault).await.unwrap_err();
@@ -361,6 +367,7 @@ async fn the_rust_sdk_changes_faults_only_with_a_majority() {
     (0..2).for_each(|index| cluster.start_machine(index));
     let ids = Vec::from_iter(cluster.root.get_state().faults.iter().map(|record| record.id));
     assert_eq!(ids, [fault_id]);
+    wait_until("every machine answers", || cluster.root.get_state().pending.is_empty());
     network.end_fault(fault_id).await.unwrap();
     assert!(cluster.machines.iter().all(|machine| machine.get_state().faults.is_empty()));
 }

@@ -114,6 +114,12 @@ impl ProcessTrace {
             buffer.reader.buffer.get_header().has_unread_directive.store(is_raised, Ordering::Release);
         }
     }
+
+    pub fn read_durable_vote(&self) -> wildgate_types::Rank {
+        let state = self.machine.state.lock();
+        let buffer = state.buffers.get(&self.identity);
+        buffer.map(|buffer| buffer.reader.buffer.get_header().durable_vote.read_rank()).unwrap_or_default()
+    }
 }
 
 fn append_event(output: &mut Vec<u8>, node: Node, time_us: u64, event: Event) {

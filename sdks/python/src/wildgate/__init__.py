@@ -2,7 +2,7 @@
 
 from wildgate.client import Client
 from wildgate.descriptor import NetworkDescriptor
-from wildgate.errors import ApiError, PartialWriteError, UnknownOutcomeError, WildgateError
+from wildgate.errors import ApiError, PartialWriteError, UnconfirmedFaultError, UnknownOutcomeError, WildgateError
 from wildgate.faults import Behavior, FaultOptions, FaultRecord, FaultType, SelectedRequest
 from wildgate.findings import Finding, FindingName
 from wildgate.model import (
@@ -51,6 +51,7 @@ __all__ = [
     "SavedRecord",
     "SelectedRequest",
     "Status",
+    "UnconfirmedFaultError",
     "UnknownOutcomeError",
     "VerifiedRecord",
     "WildgateError",

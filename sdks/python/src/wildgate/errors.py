@@ -27,6 +27,22 @@ class ApiError(WildgateError):
         return f"HTTP {self.status}: {self.detail}"
 
 
+class UnconfirmedFaultError(WildgateError):
+    """A majority has stored the start or the end of faults, but `unreachable_machines` may not have applied it.
+
+    They apply it once they answer. `fault_id` is `None` after `heal_faults`.
+    """
+
+    def __init__(self, fault_id: int | None, unreachable_machines: list[str]) -> None:
+        super().__init__(fault_id, unreachable_machines)
+        self.fault_id = fault_id
+        self.unreachable_machines = unreachable_machines
+
+    def __str__(self) -> str:
+        hosts = ", ".join(self.unreachable_machines)
+        return f"the change of faults is stored, but these machines have not confirmed it: {hosts}"
+
+
 class UnknownOutcomeError(WildgateError, TimeoutError):
     """A write got no receipt, and may still be saved.
 

@@ -2,10 +2,10 @@
 
 import os
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from http import HTTPStatus
 from pathlib import Path
-from typing import Literal, Self, TypedDict, Unpack, cast
+from typing import Any, Literal, Self, TypedDict, Unpack, cast
 from urllib.parse import urlencode
 
 from wildgate._control import ControlClient
@@ -15,7 +15,7 @@ from wildgate._process import Supervisor, run_command
 from wildgate._retry import DEFAULT_TIMEOUT_S, Deadline
 from wildgate.client import Client
 from wildgate.descriptor import NetworkDescriptor, read_descriptor, read_running_descriptor
-from wildgate.errors import ApiError, WildgateError
+from wildgate.errors import ApiError, UnconfirmedFaultError, WildgateError
 from wildgate.faults import FaultOptions, FaultRecord, FaultType
 from wildgate.findings import Finding
 
@@ -173,26 +173,37 @@ class Network:
             )
         return read_descriptor(self._data_dir)
 
+    def _change_faults(self, method: str, path: str, body: object = None) -> Any:
+        change = self._control.change_faults(method, path, body)
+        if hosts := change.get("unreachable_machines"):
+            raise UnconfirmedFaultError(change.get("id"), hosts)
+        return change
+
     def start_fault(self, fault_type: FaultType, **options: Unpack[FaultOptions]) -> int:
-        """Returns the fault's id once it is in force."""
-        return int(self._control.change_faults("POST", "/v1/faults", {"type": fault_type, **options})["id"])
+        """Returns the fault's id once it is in force. Raises `UnconfirmedFaultError` if a machine may lack it."""
+        return int(self._change_faults("POST", "/v1/faults", {"type": fault_type, **options})["id"])
 
     def end_fault(self, fault_id: int) -> None:
         """Does nothing if the fault has already ended."""
         try:
-            self._control.change_faults("DELETE", f"/v1/faults/{fault_id}")
+            self._change_faults("DELETE", f"/v1/faults/{fault_id}")
         except ApiError as error:
             if error.status != HTTPStatus.NOT_FOUND:
                 raise
 
     def heal_faults(self) -> None:
         """Ends all faults and cancels the scheduled ones."""
-        self._control.change_faults("DELETE", "/v1/faults")
+        self._change_faults("DELETE", "/v1/faults")
 
     @contextmanager
     def inject_fault(self, fault_type: FaultType, **options: Unpack[FaultOptions]) -> Iterator[None]:
         """Keeps a fault in force for the duration of a `with` block."""
-        fault_id = self.start_fault(fault_type, **options)
+        try:
+            fault_id = self.start_fault(fault_type, **options)
+        except UnconfirmedFaultError as error:
+            with suppress(UnconfirmedFaultError):
+                self.end_fault(cast(int, error.fault_id))
+            raise
         try:
             yield
         finally:
