@@ -22,9 +22,6 @@ use wildgate_directory::data_dir::{
     DataDir, PRIVATE_FILE_MODE, ignore_not_found, list_directory, recreate_file, remove_file,
 };
 
-/// Covers the growth of `history.json` during a launch.
-const RESERVED_BYTES: u64 = 128 << 10;
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DirectoryMarker {
     id: u32,
@@ -73,14 +70,7 @@ impl DirectoryMarker {
         let confirmation_times = paths.iter().map(|path| read_creation_time(path)).collect::<Result<_>>()?;
         let path = data_dir.get_marker_path(id);
         let create_file = || {
-            let file = recreate_file(&path, PRIVATE_FILE_MODE)?;
-            if gateway_count > 0 {
-                let size = RESERVED_BYTES
-                    + fs::metadata(data_dir.get_history_path()).map_or(0, |history| history.len());
-                // A launch needs no such space itself.
-                let _ = rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, size);
-            }
-            file.sync_all()?;
+            recreate_file(&path, PRIVATE_FILE_MODE)?.sync_all()?;
             File::open(data_dir.get_path())?.sync_all()?;
             fs::metadata(&path)
         };
@@ -94,12 +84,6 @@ impl DirectoryMarker {
         let mut other_paths = paths.iter().filter(|path| data_dir.is_marker_path(path) && **path != own_path);
         other_paths.try_for_each(|path| remove_file(path))?;
         remove_other_confirmation_files(data_dir, self.id)
-    }
-
-    /// Frees the disk space that the marker of a launch reserves for the record of its stop.
-    pub fn release_space(&self, data_dir: &DataDir) {
-        // A failure matters only if the next write fails too, which reports its own.
-        let _ = File::options().write(true).truncate(true).open(data_dir.get_marker_path(self.id));
     }
 
     pub fn get_id(&self) -> u32 {

@@ -161,6 +161,11 @@ impl DataDir {
         self.0.join(format!("{id:08x}.{MARKER_EXTENSION}"))
     }
 
+    /// Holds the disk space for the record of the stop. It is removed with the earlier markers.
+    pub fn get_reserve_path(&self) -> PathBuf {
+        self.0.join(format!("reserve.{MARKER_EXTENSION}"))
+    }
+
     pub fn is_marker_path(&self, path: &Path) -> bool {
         path.parent() == Some(&self.0) && path.extension() == Some(MARKER_EXTENSION.as_ref())
     }

@@ -6,6 +6,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use wildgate_control::ConfirmedBlock;
 use wildgate_directory::data_dir::DataDir;
+use wildgate_directory::role::Role;
 use wildgate_scenario::Scenario;
 use wildgate_types::{Height, History, Peer, Rank};
 
@@ -56,7 +57,8 @@ pub fn summarize_logs(
     confirmed_blocks: &[ConfirmedBlock],
 ) -> Result<LogSummary> {
     run_in_thread_pool(|| {
-        let stored = StoredLogs::open_logs(data_dir, scenario)?;
+        // A restore over the directory leaves the log of a gateway that was adopted later.
+        let stored = StoredLogs::open_nodes(data_dir, scenario.list_identities(Role::Validator).collect())?;
         let measure_log = |log: &NodeLog| {
             let Peer::Validator(index) = log.owner else { return None };
             let heights = log.uncommitted_blocks.iter().map(|block| block.get_height());

@@ -30,12 +30,7 @@ fn list_log_dirs(scenario: &Scenario, get_node_dir: &dyn Fn(Peer) -> PathBuf) ->
 }
 
 /// Creates a network in `target` from the snapshot file or the directory `source`. Requires the lock of `target`.
-pub fn restore_network(
-    source: &Path,
-    target: &DataDir,
-    scenario: &Scenario,
-    has_seed: bool,
-) -> Result<()> {
+pub fn restore_network(source: &Path, target: &DataDir, scenario: &Scenario, has_seed: bool) -> Result<()> {
     let RestoreSource { mut manifest, chain: location } = RestoreSource::open_source(source)?;
     let nodes = list_log_dirs(scenario, &|node| target.get_node_dir(node));
     let describe_failure = || format!("cannot restore {}", source.display());

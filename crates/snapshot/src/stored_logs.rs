@@ -28,9 +28,14 @@ pub(crate) struct StoredLogs {
 
 impl StoredLogs {
     pub fn open_logs(data_dir: &DataDir, scenario: &Scenario) -> Result<Self> {
+        Self::open_nodes(
+            data_dir,
+            scenario.list_processes().filter(|node| !matches!(node, Peer::Operator(_))).collect(),
+        )
+    }
+
+    pub fn open_nodes(data_dir: &DataDir, mut owners: Vec<Peer>) -> Result<Self> {
         let committee = Committee::new(data_dir.read_genesis()?)?;
-        let mut owners: Vec<_> =
-            scenario.list_processes().filter(|node| !matches!(node, Peer::Operator(_))).collect();
         owners.sort();
         let open_log = |&owner: &Peer| NodeLog::open_log(&committee, data_dir, owner).transpose();
         let logs = owners.par_iter().filter_map(open_log).collect::<Result<_>>()?;

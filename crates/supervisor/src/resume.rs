@@ -7,7 +7,7 @@ use wildgate_control::NetworkDescriptor;
 use wildgate_control::addresses::derive_instance_id;
 use wildgate_control::history::MachineHistory;
 use wildgate_control::settings::Settings;
-use wildgate_directory::data_dir::DataDir;
+use wildgate_directory::data_dir::{DataDir, PRIVATE_FILE_MODE, recreate_file, remove_file};
 use wildgate_directory::role::Role;
 use wildgate_snapshot::{check_copy, check_resume};
 use wildgate_storage::LOG_FILE_NAME;
@@ -74,7 +74,20 @@ pub(crate) fn record_launch(
     }
     history.lacks_clean_stop = true;
     history.empty_nodes.clear();
-    history.renew_marker(data_dir, scenario.get_node_count(Role::Gateway))
+    history.renew_marker(data_dir, scenario.get_node_count(Role::Gateway))?;
+    // The launch itself needs no such space.
+    if let Err(error) = reserve_space(data_dir) {
+        tracing::debug!(%error, "cannot reserve disk space for the stop");
+    }
+    Ok(())
+}
+
+/// Without the record of a clean stop, a directory that has filled its disk could not be moved to a larger one.
+fn reserve_space(data_dir: &DataDir) -> std::io::Result<()> {
+    const HISTORY_GROWTH_BYTES: u64 = 128 << 10;
+    let size = data_dir.get_history_path().metadata()?.len() + HISTORY_GROWTH_BYTES;
+    let file = recreate_file(&data_dir.get_reserve_path(), PRIVATE_FILE_MODE)?;
+    Ok(rustix::fs::fallocate(file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, size)?)
 }
 
 /// A copy cannot know which rounds its original has published since, so its nodes must not rely on what they have stored.
@@ -111,7 +124,7 @@ impl Supervisor {
             history.last_votes.extend(get_validator_index(*identity).map(|index| (index, min_vote)));
         }
         self.environment.lock.check_held()?;
-        history.marker.iter().for_each(|marker| marker.release_space(data_dir));
+        remove_file(&data_dir.get_reserve_path())?;
         // Then a backup from before the stop, which is restored over the directory, has to create its marker again.
         history.renew_marker(data_dir, 0)?;
         state.history = history;
