@@ -47,8 +47,6 @@ A machine answers from logs that it has read after the asking supervisor started
 These were compared on paper. One difficulty remained: `cp` may reach the subdirectory after the logs, and its name is then of a record from during the copy. Refusing that would have refused about every
 second `cp -a` under load, which the manual promises to restore. The copy's own creation times show the order, so `--from` ignores the names if a log was created before their directory. `rsync` goes by name, and creates it first.
 
-COST
-
 ## What remains
 
 The snapshot of a whole machine's file system keeps the marker. If no machine with later blocks answers at its start, it equals a machine that was switched off at that moment, in every byte and every message.

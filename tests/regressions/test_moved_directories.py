@@ -86,3 +86,47 @@ def test_slow_fsync_restarts_snapshot_transfer(stack, tmp_path, network):
     fleet.start_launch("up", 4, "--from", tmp_path / "saved.snapshot", "--data-dir", tmp_path / "net")
     wait_until(lambda: machine.read_errors().count("joined as") > 1 or "has started" in machine.read_errors(), 120)
     assert ("has started" in machine.read_errors(), machine.read_errors().count("joined as")) == (True, 1)
+
+
+@pytest.mark.needs("strace")
+def test_interrupted_restore_on_machines_never_resumes(stack, tmp_path, network):
+    """The two validators of machine 0 do not get beyond the opening of their logs."""
+    network.save_values(range(3))
+    network.require_command("snapshot", tmp_path / "saved.snapshot")
+    network.stop_nodes()
+    fleet, options = Fleet(stack, tmp_path), ["--data-dir", tmp_path / "net"]
+    machine = Network(fleet.get_machine_directory(0))
+    paths = [part for index in (0, 2) for part in ("-P", machine.directory / f"validators/{index}/chain.log")]
+    tracer = ["strace", "-f", "-o", os.devnull, *paths, "-e", "inject=fdatasync:delay_exit=300s"]
+    arguments = ["--rendezvous", fleet.rendezvous, "--data-dir", machine.directory, "--host", format_loopback_host(0)]
+    commands = [fleet.start_command(*tracer, BINARY, "join", *arguments), fleet.join_machine(1)]
+    stack.callback(lambda: commands[0].process.poll() is None and commands[0].kill_processes())
+    commands.append(fleet.start_launch("up", 2, "--from", tmp_path / "saved.snapshot", *options))
+    commands[0].wait_for_message("has started")
+    machine.read_descriptor()
+
+    def has_gateway_reported():
+        response = machine.call_control("/v1/network")
+        return response.status == 200 and response.body["gateways"][0]["report"]["committed_height"] > 0
+
+    require_setup(wait_until(has_gateway_reported, 60), "the gateway has not opened its log")
+    # It returns after a pass over the statuses, which stores the history.
+    machine.end_fault(machine.inject_fault("refuse_read"))
+    for command in commands:
+        command.kill_processes()
+    fleet.join_machines(2)
+    launch = fleet.start_launch("up", 2, *options)
+    assert launch.process.stdout.readline(), launch.read_errors()
+    machine.read_descriptor()
+    assert machine.read_values() == [0, 1, 2]
+
+
+@pytest.mark.parametrize("preset", ["chaos", "app-suite"])
+def test_copy_refuses_preset_in_scenario_file(start_network, create_network, preset):
+    original, copy = start_network(validator_count=7), create_network("copy")
+    original.stop_nodes()
+    result = copy.launch_nodes(
+        "--from", original.directory, *copy.write_scenario(f'preset = "{preset}"\nepoch_length = 3')
+    )
+    assert "the options require epoch_length = 3" in result.stderr
+    copy.assert_launch("--from", original.directory, *copy.write_scenario(f'preset = "{preset}"'))

@@ -30,7 +30,7 @@ pub type Incarnation = u64;
 pub struct MachineHistory {
     pub format_version: u32,
     pub was_ready: bool,
-    /// Whether a node of this machine has reported a commit.
+    /// Whether a ready node of this machine has reported a commit.
     #[serde(default)]
     pub has_committed: bool,
     pub incarnation: Incarnation,

@@ -154,10 +154,15 @@ impl NetworkOptions {
             Some(_) => scenario_source.build_scenario(stored, validate)?,
             None => self.override_keys(stored.clone()),
         };
-        if self.scenario.as_deref().is_some_and(|name| parse_name::<Preset>(name).is_ok()) {
-            // A preset only prefers these values, so those of genesis stay.
-            requested.epoch_length = None;
+        // A preset only prefers these values, so those of genesis stay.
+        let has_key = |key| scenario_source.file.as_ref().is_some_and(|file| file.has_key(key));
+        if !has_key("epoch_length") {
+            requested.epoch_length = stored.epoch_length;
+        }
+        if !has_key("beacon_mode") {
             requested.beacon_mode = self.beacon_mode.unwrap_or(stored.beacon_mode);
+        }
+        if self.scenario.as_deref().is_some_and(|name| parse_name::<Preset>(name).is_ok()) {
             // A preset selects faults, and says nothing about the deployment.
             requested.retain = requested.retain.or(stored.retain);
             requested.retry_window = stored.retry_window;

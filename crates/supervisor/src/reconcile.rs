@@ -90,7 +90,8 @@ impl State {
             let status = node.handle.status.borrow();
             // The proof of a gateway's fence covers all earlier receipts.
             history.has_durable_proofs |= matches!(identity, Peer::Producer(_)) && status.report.is_ready;
-            history.has_committed |= status.report.committed_height.0 > 0;
+            // A restored log has a height before any validator has stored its voting state.
+            history.has_committed |= status.report.is_ready && status.report.committed_height.0 > 0;
             if let Some(block) = status.past_confirmed {
                 history.record_confirmation(block);
             }
