@@ -40,4 +40,4 @@ The target comes from the stored log, not the current chain, or the second gatew
 ## Limits
 
 - A copy has its original's keys, so its operators serve the skipped rounds on request, as a second network with the same seed would. Whoever has a snapshot can compute every value anyway.
-- A rollback of the whole file system keeps the directory's marker. Its bytes and inodes are those of a plain resume.
+- A rollback of the whole file system in place keeps the directory's marker. Its bytes and inodes are those of a plain resume.

@@ -9,7 +9,7 @@ a replaced machine that returned, a truncated file, and a backup over the direct
 
 **An operator trusts its file only if nothing else can have signed with its share since the file's last line. Otherwise it first copies the rounds of both others.**
 
-The supervisor names each such period, a *tenure*, by the launch's random id and the generation of the machine's admission. It also names the previous tenure, unless the directory may be a copy.
+The supervisor names each such period, a *tenure*, by the launch's random id and the generation of the machine's admission. It also names the previous tenure, unless the directory may be a copy, or a process of this launch has run already.
 The file's header has its writer's tenure, and the length and checksum of its lines. `complete` now says only that the file had no gap until its end.
 
 ## Options

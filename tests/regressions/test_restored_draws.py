@@ -107,6 +107,28 @@ def test_backup_over_the_directory_keeps_early_rounds(tmp_path, start_network):
     assert_known_round_is_late(network, round_number)
 
 
+def test_operator_does_not_trust_a_backup_that_replaces_its_directory_while_it_runs(tmp_path, start_network):
+    network = start_network('beacon_period = "1s"')
+    network.wait_for_draw(network.save_draw("first"), 30, "ready")
+    network.stop_nodes()
+    directory = get_log_path(network, 0).parent
+    shutil.copytree(directory, tmp_path / "backup")
+    network.start_nodes()
+    round_number, pid = publish_early_round(network), network.get_pid("operators")
+    send_signal([network.descriptor["supervisor_pid"]], signal.SIGSTOP)
+    directory.rename(tmp_path / "replaced")
+    (tmp_path / "backup").rename(directory)
+    send_signal([network.descriptor["supervisor_pid"]], signal.SIGCONT)
+
+    def has_restarted():
+        operator = network.get_state()["operators"][0]
+        return operator["pid"] not in (pid, None) and operator["report"]["is_ready"]
+
+    require_setup(wait_until(has_restarted, 30), "operator 0 has not restarted")
+
+    assert_known_round_is_late(network, round_number)
+
+
 def test_upgrade_keeps_a_round_that_an_earlier_release_has_leaked(start_network):
     network = start_network('beacon_period = "1s"')
     network.inject_fault("leak_round", count=1)
@@ -203,6 +225,17 @@ def test_copies_repeat_on_demand_rounds_only_with_one_seed(tmp_path, start_netwo
     copy.start_nodes()
     assert save_ready_draw(copy)["round"] == rounds[4] + 1, "a resume skips rounds"
     copy.assert_command("audit")
+
+
+def test_copy_with_the_originals_marker_repeats_no_round(start_network, create_network):
+    """A snapshot of the file system keeps the marker, and differs only from the path and numbers in `network.json`."""
+    original, copy = start_network('beacon_mode = "on_demand"'), create_network("copy")
+    original.stop_nodes()
+    path = original.directory.rename(copy.directory) / "network.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"directory_inode": "1"}))
+    copy.start_nodes()
+
+    assert save_ready_draw(copy)["round"] > 2**20
 
 
 def test_copy_flags_a_draw_on_a_round_of_its_original(tmp_path, start_network, create_network):

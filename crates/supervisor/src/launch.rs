@@ -40,7 +40,7 @@ use crate::limits::get_validator_index;
 use crate::node::NodeEnvironment;
 use crate::pair_keys::PairKeyIssuer;
 use crate::restored_machine::LogComparison;
-use crate::resume::{check_directory, record_launch, select_instance_id};
+use crate::resume::{check_directory, record_beacon_continuity, record_launch, select_instance_id};
 use crate::sockets::{Listeners, bind_listeners, create_control_request, create_node_requests};
 use crate::trace::{MachineTrace, TraceCollector, remove_trace_files};
 use crate::{LifecyclePhase, NetworkClock, State, Supervisor, control, retention};
@@ -184,6 +184,9 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     if addresses.settings != stored_settings {
         write_json_durably(&data_dir.get_settings_path(), &addresses.settings)?;
     }
+    let is_new_instance = stored_settings.instance_id.is_some()
+        && addresses.settings.instance_id != stored_settings.instance_id;
+    record_beacon_continuity(data_dir, &addresses.settings, is_new_instance, &mut history)?;
     record_launch(data_dir, &addresses.settings, &mut history)?;
     let address_book = addresses.create_descriptor(&plan.lasting).build_address_book();
     retention::create_index(data_dir, &addresses.settings)?;

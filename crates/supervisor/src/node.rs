@@ -404,6 +404,9 @@ impl NodeTask {
             status.is_state_lost |= !has_data && !is_first_start;
             status.log_watch.record_start(&self.config.data_dir);
         });
+        let mut share_tenure = self.directive.share_tenure;
+        // A file of the previous launch lacks what an earlier process of this one has signed.
+        share_tenure.previous_id.take_if(|_| self.has_started);
         self.has_started = true;
         let result = self.create_directory();
         self.is_directory_missing = result.is_err();
@@ -436,7 +439,7 @@ impl NodeTask {
             was_network_ready: self.directive.was_network_ready,
             is_launch_complete: self.directive.is_launch_complete,
             round_jump_seed: self.directive.round_jump_seed,
-            share_tenure: self.directive.share_tenure,
+            share_tenure,
             addresses: address_book.clone(),
             keys: NodeKeys { pair_keys: pair_keys.derive_keys(identity), ..self.config.keys.clone() },
             ..self.config.clone()

@@ -13,6 +13,7 @@ use wildgate_snapshot::{check_copy, check_resume};
 use wildgate_storage::LOG_FILE_NAME;
 use wildgate_types::{Peer, Rank};
 
+use crate::legacy_leaks::import_leaked_rounds;
 use crate::limits::{check_stored_validators, get_validator_index};
 use crate::{State, Supervisor};
 
@@ -68,7 +69,6 @@ pub(crate) fn record_launch(
         && validator_count > 0
         && !history.started_nodes.is_empty()
         && history.is_copy(data_dir)?;
-    record_beacon_continuity(data_dir, settings, history)?;
     if history.may_be_copy(data_dir)? {
         data_dir.fsync_copied_files()?;
     }
@@ -91,13 +91,15 @@ fn reserve_space(data_dir: &DataDir) -> std::io::Result<()> {
 }
 
 /// A copy cannot know which rounds its original has published since, so its nodes must not rely on what they have stored.
-fn record_beacon_continuity(
+/// `is_new_instance` also holds for a snapshot of the file system at another path. Call it before `record_launch`.
+pub(crate) fn record_beacon_continuity(
     data_dir: &DataDir,
     settings: &Settings,
+    is_new_instance: bool,
     history: &mut MachineHistory,
 ) -> Result<()> {
-    crate::legacy_leaks::import_leaked_rounds(data_dir, settings)?;
-    let may_be_copy = history.may_be_copy(data_dir)?;
+    import_leaked_rounds(data_dir, settings)?;
+    let may_be_copy = is_new_instance || history.may_be_copy(data_dir)?;
     history.previous_launch_id = history.launch_id.replace(rand::random()).filter(|_| !may_be_copy);
     if history.marker.is_none() && settings.has_copy_seed {
         history.round_jump_seed = Some(settings.scenario.get_seed());
