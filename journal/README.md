@@ -86,6 +86,8 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [beacon-check-cost](beacon-check-cost.md): Where a round's check spends its time, and the BLS12-381 pairing with AVX-512 IFMA
 - [backlog-pace](backlog-pace.md): Draining a beacon backlog as fast as idle CPU time allows
 - [beacon-load](beacon-load.md): Keeping backlogs, floods and each round's checks off the voting path
+- [trust-in-signed-rounds](trust-in-signed-rounds.md): When an operator trusts its file, and the wrong flags that no design removes
+- [rounds-after-a-restore](rounds-after-a-restore.md): A copy jumps to on-demand rounds that nobody has published
 - [late-flag](late-flag.md): The clock margin, and a leader's choice after the loss of a gateway
 - [beacon-operators](beacon-operators.md): Stateless operators, and a pool that verifies late
 - [leader-grinding](leader-grinding.md): What a grinding leader gains under format version 1
