@@ -1,10 +1,13 @@
 """What moves the floor of `retain`, what must not, and what continues across a removal."""
 
+import http.client
 import json
 import os
 import shutil
 import signal
 import time
+from contextlib import closing
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -191,3 +194,55 @@ def test_damaged_segment_is_restored_while_no_seal_fits(stack, tmp_path, start_n
         return path.read_bytes() == content
 
     assert wait_until(is_restored, 60, 0.2)
+
+
+def test_filtered_stream_states_the_position_that_it_has_passed(start_network):
+    network = start_network(SCENARIO)
+    network.save_records()
+    connection = http.client.HTTPConnection(urlsplit(network.get_url()).netloc, timeout=60)
+    connection.request("GET", "/v1/records/stream?key=table")
+    with closing(connection), connection.getresponse() as response:
+        remove_position(network, 1)
+        end_position = network.get_status()["record_count"]
+        lines = []
+        while f"id: {end_position - 1}\n" not in lines:
+            lines.append(response.readline().decode())
+            assert lines[-1], "the stream has ended"
+            assert lines.count(": keep-alive\n") < 6, f"the stream has stated no progress: {lines}"
+    assert lines[-2] == f": next_position {end_position}\n"
+    assert sum(line.startswith("data:") for line in lines) == 1
+
+
+def test_new_writes_are_refused_while_the_removal_is_far_behind(start_network):
+    network = start_network(SCENARIO)
+    receipt = network.save_records(key="first")
+    write_padding(network, 90 << 20)
+    assert wait_until(lambda: network.write_records().status == 503, 60)
+    assert "twice the size of `retain`" in network.write_records().body["detail"]
+    assert network.save_records(key="first") == receipt
+    write_padding(network, 0)
+    assert network.retry_write().status == 200
+
+
+def test_text_logs_keep_only_their_last_lines(start_network):
+    network = start_network(SCENARIO)
+    path = network.directory / "logs/operator-0.log"
+    with path.open("a") as file:
+        file.write("".join(f"line {index}\n" for index in range(100_000)))
+    assert wait_until(lambda: "line 0\n" not in (text := path.read_text()) and "line 99999\n" in text, 60)
+    assert path.stat().st_size < 256 << 10
+
+
+@pytest.mark.open_bug("the checkpoint has grown")
+def test_checkpoint_does_not_keep_the_rounds_of_removed_draws(start_network):
+    network, sizes = start_network(f'beacon_mode = "on_demand"\n{SCENARIO}'), []
+    for draw_count in (1, 20):
+        for index in range(draw_count):
+            position = network.save_draw(f"hand-{draw_count}-{index}")
+            network.wait_for_draw(position, 50, "ready")
+        remove_position(network, position)
+        network.require_command("down")
+        path = network.directory / f"retention/{read_prefix_heights(network)[-1]}.json"
+        sizes.append(len(bytes.fromhex(json.loads(path.read_text())["checkpoint"])))
+        network.start_nodes()
+    assert sizes[1] - sizes[0] < 20 * 48, f"the checkpoint has grown by a signature per round: {sizes}"

@@ -260,6 +260,7 @@ impl WriteAdmitter {
             if let Some(problem) = refusal {
                 return Err(*problem);
             }
+            self.chain_index.read_retained().check_space()?;
             if let Some(round) = missing_round {
                 return Err(Problem::create_unavailable(format!(
                     "field `draw.round` is {round}, which is due but not committed yet; a network of format \

@@ -70,6 +70,10 @@ impl RecordStream {
             self.endpoint.pool.servers[self.server_index].record_height(record.height);
             return Ok(Some(record));
         }
+        // A filtered stream sends an id without data for the records that it has passed.
+        if let Some(position) = self.decoder.last_event_id().and_then(|id| id.parse().ok()).map(Position) {
+            self.next_position = self.next_position.max(position.get_next());
+        }
         Ok(None)
     }
 

@@ -18,6 +18,16 @@ impl RetainedLog {
         Self { retention, kept_draws: Arc::default() }
     }
 
+    /// Fails while a gateway must admit no new write.
+    pub fn check_space(&self) -> Result<(), Problem> {
+        if self.retention.is_full {
+            return Err(Problem::create_unavailable(
+                "the data directory has over twice the size of `retain`; `wildgate status` names the cause",
+            ));
+        }
+        Ok(())
+    }
+
     pub(crate) fn check_position(&self, position: Position) -> Result<(), Problem> {
         if position < self.retention.first_position {
             return Err(Problem::create_removed_position(position, self.retention.first_position));

@@ -2,17 +2,22 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::response::Response;
+use tokio::time::timeout;
 use wildgate_api::Problem;
 use wildgate_api::schema::Order;
+use wildgate_types::Position;
 
 use crate::descending_scan::read_descending_page;
 use crate::read_trace::ReadCursor;
 use crate::reader::ReadState;
 use crate::scan::{Chunk, Scan};
 use crate::shared_scan::Subscription;
+
+const PROGRESS_COUNT_PER_WINDOW: u32 = 8;
 
 pub(crate) async fn read_ordered_page(
     reader: ReadState,
@@ -24,6 +29,14 @@ pub(crate) async fn read_ordered_page(
     }
 }
 
+/// Under `retain`, the position of a filtered stream's last event can be removed, although the client has missed nothing.
+/// So a stream without matches states how far it has scanned.
+struct StreamProgress {
+    interval: Duration,
+    scanned_position: Arc<AtomicU64>,
+    stated_position: Position,
+}
+
 pub(crate) struct ScanCursor {
     reader: ReadState,
     scan: Scan,
@@ -31,11 +44,19 @@ pub(crate) struct ScanCursor {
     subscription: Option<Subscription>,
     /// Of a stream: the position after its last event, for `ReadCursor::Stream`.
     stream_position: Option<Arc<AtomicU64>>,
+    progress: Option<StreamProgress>,
 }
 
 impl ScanCursor {
     pub fn new(reader: ReadState, scan: Scan) -> Self {
-        Self { reader, scan, subscription: None, stream_position: None }
+        let is_filtered_stream = scan.format.page_name.is_none() && !scan.filter.is_empty();
+        let window_s = reader.index.read_retained().retention.retry_window_s.filter(|_| is_filtered_stream);
+        let progress = window_s.map(|window_s| StreamProgress {
+            interval: Duration::from_secs(window_s.max(1).into()) / PROGRESS_COUNT_PER_WINDOW,
+            scanned_position: Arc::default(),
+            stated_position: scan.position,
+        });
+        Self { reader, scan, subscription: None, stream_position: None, progress }
     }
 
     /// The extension of a stream's response.
@@ -73,12 +94,24 @@ impl ScanCursor {
                 }
                 return Ok(chunk.bytes);
             }
+            if let Some(progress) =
+                self.progress.as_mut().filter(|progress| progress.stated_position < chunk.next_position)
+            {
+                progress.stated_position = chunk.next_position;
+                // `EventSource` takes the id. Other parsers report only comments of a block without data.
+                return Ok(format!(
+                    ": next_position {}\nid: {}\n\n",
+                    chunk.next_position,
+                    chunk.next_position.0 - 1
+                )
+                .into());
+            }
         }
     }
 
     /// The position advances only on success.
     async fn read_chunk(&mut self) -> Result<Chunk, Problem> {
-        let Self { reader, scan, subscription, .. } = self;
+        let Self { reader, scan, subscription, progress, .. } = self;
         let chunk = if scan.filter.is_empty() {
             if !scan.is_draw_backlog(scan.position, reader.get_end_position()) {
                 reader.update_region(scan.position);
@@ -87,8 +120,24 @@ impl ScanCursor {
             reader.schedule_batch_read(size, |reader| scan.clone().read_unfiltered(reader)).await?
         } else {
             loop {
-                let subscribe = || reader.shared_scans.subscribe_scan(reader, scan.clone());
-                match subscription.get_or_insert_with(subscribe).recv().await {
+                let scanned_position = progress.as_ref().map(|progress| progress.scanned_position.clone());
+                let subscribe = || reader.shared_scans.subscribe_scan(reader, scan.clone(), scanned_position);
+                let chunks = subscription.get_or_insert_with(subscribe);
+                let chunk = match progress {
+                    None => chunks.recv().await,
+                    Some(progress) => match timeout(progress.interval, chunks.recv()).await {
+                        Ok(chunk) => chunk,
+                        Err(_) => {
+                            // Read first: a chunk with earlier matches is in the channel by then.
+                            let position = Position(progress.scanned_position.load(Ordering::Acquire));
+                            if !chunks.is_empty() {
+                                continue;
+                            }
+                            break Chunk { bytes: Bytes::new(), next_position: position.max(scan.position) };
+                        }
+                    },
+                };
+                match chunk {
                     Some(chunk) => break chunk?,
                     None => *subscription = None,
                 }

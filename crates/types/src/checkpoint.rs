@@ -89,6 +89,8 @@ pub struct Retention {
     pub retry_window_s: Option<u32>,
     /// The size at which a gateway starts the next file of idempotency keys, so that old ones can be removed.
     pub key_file_bytes: Option<u64>,
+    /// The removal is so far behind that gateways admit no new write.
+    pub is_full: bool,
 }
 
 impl Retention {

@@ -9,6 +9,8 @@ internal sealed class EventStream(Stream response) : Stream
     // An idle stream has a comment every 15 s.
     private static readonly TimeSpan IdleTimeout = TimeSpan.FromSeconds(40);
 
+    private int finalLineFeedCount;
+
     public override bool CanRead => true;
 
     public override bool CanSeek => false;
@@ -20,14 +22,21 @@ internal sealed class EventStream(Stream response) : Stream
     public override long Position { get => throw new NotSupportedException(); set => throw new NotSupportedException(); }
 
     /// <summary>Yields the data of each complete event, until the connection ends, is lost or is idle.</summary>
-    public static async IAsyncEnumerable<byte[]> ReadEventsAsync(HttpResponseMessage response, [EnumeratorCancellation] CancellationToken cancellationToken)
+    /// <remarks>At the end, <paramref name="skipTo"/> gets the position that the stream has reached, also without a match.</remarks>
+    public static async IAsyncEnumerable<byte[]> ReadEventsAsync(HttpResponseMessage response, Action<long> skipTo, [EnumeratorCancellation] CancellationToken cancellationToken)
     {
         using (response)
         {
             using var stream = new EventStream(await response.Content.ReadAsStreamAsync(cancellationToken).ConfigureAwait(false));
-            await foreach (var item in SseParser.Create(stream, (_, data) => data.ToArray()).EnumerateAsync(cancellationToken).ConfigureAwait(false))
+            var parser = SseParser.Create(stream, (_, data) => data.ToArray());
+            await foreach (var item in parser.EnumerateAsync(cancellationToken).ConfigureAwait(false))
             {
                 yield return item.Data;
+            }
+            // The parser also takes the id of an incomplete event.
+            if (long.TryParse(parser.LastEventId, out var id))
+            {
+                skipTo(stream.finalLineFeedCount >= 2 ? id + 1 : id);
             }
         }
     }
@@ -39,7 +48,10 @@ internal sealed class EventStream(Stream response) : Stream
         read.CancelAfter(IdleTimeout);
         try
         {
-            return await response.ReadAsync(buffer, read.Token).ConfigureAwait(false);
+            var byteCount = await response.ReadAsync(buffer, read.Token).ConfigureAwait(false);
+            var textLength = buffer.Span[..byteCount].TrimEnd((byte)'\n').Length;
+            finalLineFeedCount = byteCount - textLength + (textLength == 0 ? finalLineFeedCount : 0);
+            return byteCount;
         }
         catch (Exception error) when (error is IOException or OperationCanceledException)
         {

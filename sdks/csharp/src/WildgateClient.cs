@@ -78,7 +78,7 @@ public sealed class WildgateClient : IDisposable
             var (source, response) = await gateways.RepeatReadAsync(
                 async (endpoint, attemptTimeout) => (endpoint, await endpoint.OpenStreamAsync(path, attemptTimeout, cancellationToken).ConfigureAwait(false)),
                 new(timeout), path, cancellationToken).ConfigureAwait(false);
-            await foreach (var data in EventStream.ReadEventsAsync(response, cancellationToken).ConfigureAwait(false))
+            await foreach (var data in EventStream.ReadEventsAsync(response, next => position = Math.Max(position, next), cancellationToken).ConfigureAwait(false))
             {
                 var record = Json.Parse<SavedRecord>(data, path);
                 position = record.Position + 1;

@@ -74,9 +74,16 @@ function formatFilter({ key, kind, keyPrefix }: RecordFilter): string {
 }
 
 /** Yields the `data` of the server-sent events in each chunk, until the connection ends or is lost. */
-async function* readEvents(response: IncomingMessage): AsyncGenerator<string[]> {
-  const events: string[] = [];
-  const parser = createParser({ onEvent: (event) => events.push(event.data) });
+async function* readEvents(response: IncomingMessage): AsyncGenerator<(string | number)[]> {
+  // A number is a position that a filtered stream has passed without a match.
+  const events: (string | number)[] = [];
+  const parser = createParser({
+    onEvent: (event) => events.push(event.data),
+    onComment: (comment) => {
+      const match = /^next_position (\d+)$/.exec(comment);
+      if (match) events.push(Number(match[1]));
+    },
+  });
   const decoder = new TextDecoder();
   try {
     for await (const chunk of response.setTimeout(STREAM_IDLE_TIMEOUT_MS)) {
@@ -229,6 +236,10 @@ export class Client {
       );
       for await (const events of readEvents(response)) {
         for (const event of events) {
+          if (typeof event === "number") {
+            fromPosition = event;
+            continue;
+          }
           const record = parseJson(event) as SavedRecord;
           fromPosition = record.position + 1;
           this.#gateways.recordHeight(endpoint, record.height);

@@ -10,7 +10,8 @@ mod scanner;
 #[cfg(test)]
 mod tests;
 
-use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use tokio::sync::mpsc;
 use wildgate_api::Problem;
@@ -37,7 +38,13 @@ pub(crate) struct SharedScans {
 }
 
 impl SharedScans {
-    pub fn subscribe_scan(&self, reader: &ReadState, scan: Scan) -> Subscription {
+    /// The scan sets `scanned_position` to positions below which it has sent every match.
+    pub fn subscribe_scan(
+        &self,
+        reader: &ReadState,
+        scan: Scan,
+        scanned_position: Option<Arc<AtomicU64>>,
+    ) -> Subscription {
         let (log_end, region) = (reader.get_end_position(), reader.find_region(scan.position));
         let is_endless = region == LogRegion::Tail && scan.format.page_name.is_none();
         let end_position = if is_endless { Position(u64::MAX) } else { log_end };
@@ -49,7 +56,13 @@ impl SharedScans {
             sender
         };
         let (sender, subscription) = mpsc::channel(MAX_UNREAD_CHUNK_COUNT);
-        let subscriber = Box::new(Subscriber { scan, end_position, output: ScanOutput::default(), sender });
+        let subscriber = Box::new(Subscriber {
+            scan,
+            end_position,
+            output: ScanOutput::default(),
+            sender,
+            scanned_position,
+        });
         let arrivals = self.arrivals[region as usize].get_or_init(start_task);
         assert!(arrivals.send(subscriber).is_ok(), "a scanner runs as long as the process");
         subscription
@@ -63,6 +76,7 @@ struct Subscriber {
     output: ScanOutput,
     /// Has capacity for a chunk.
     sender: mpsc::Sender<Result<Chunk, Problem>>,
+    scanned_position: Option<Arc<AtomicU64>>,
 }
 
 impl Subscriber {
@@ -91,6 +105,9 @@ impl Subscriber {
         let log_end = reader.get_end_position();
         if !is_full && self.scan.position < log_end {
             self.scan.position = find_candidate(reader, &self.scan, self.scan.position).await?;
+        }
+        if let Some(position) = self.scanned_position.as_ref().filter(|_| self.output.bytes.is_empty()) {
+            position.store(self.scan.position.0, Ordering::Release);
         }
         let is_page = self.scan.format.page_name.is_some();
         if is_full || self.scan.position >= self.end_position || is_page && self.output.is_overdue() {

@@ -3,6 +3,7 @@
 //! The supervisor audits a prefix of the chain, stores that, and then raises the floor in the nodes' directives. Nothing
 //! else moves the floor. The retry window and the audit take precedence over the size, and an excess is reported.
 
+mod limits;
 mod plan;
 mod usage;
 
@@ -46,6 +47,8 @@ const HEADROOM_DIVISOR: u64 = 4;
 const AUDIT_STEP_DIVISOR: u64 = 4;
 const KEY_FILE_DIVISOR: u64 = 16;
 
+const BACKLOG_CAUSE: &str = "the writes outpace the removal, or the retry window holds too many";
+
 /// What the directives and the network's state show of `retention/`.
 #[derive(Default)]
 pub(crate) struct RetentionFloors {
@@ -71,6 +74,7 @@ impl RetentionFloors {
             first_height: index.get_removed_height().get_next(),
             first_position: get_end(&AuditedPrefix::read_from(data_dir, index.get_removed_height())?),
             first_shard_height: index.get_audited_height().get_next(),
+            is_full: false,
             retry_window_s: Some(scenario.get_retry_window().as_secs() as u32),
             key_file_bytes: scenario.get_retain_share(KEY_FILE_DIVISOR),
         };
@@ -137,12 +141,18 @@ impl Supervisor {
             store_time: Instant::now() + MIN_STORE_INTERVAL,
             audit_failure: None,
         };
-        loop {
-            let delay = remover.run_step().await.unwrap_or_else(|error| {
-                tracing::warn!("cannot remove history: {error:#}");
-                MAX_POLL_INTERVAL
-            });
-            tokio::time::sleep(delay).await;
+        let remove_history = async {
+            loop {
+                let delay = remover.run_step().await.unwrap_or_else(|error| {
+                    tracing::warn!("cannot remove history: {error:#}");
+                    MAX_POLL_INTERVAL
+                });
+                tokio::time::sleep(delay).await;
+            }
+        };
+        tokio::select! {
+            never = remove_history => never,
+            never = self.limit_growth(limit_bytes) => match never {},
         }
     }
 }
@@ -223,11 +233,6 @@ impl Remover<'_> {
             );
             self.report_size(used_bytes, cause);
             return Ok(delay);
-        }
-        const BACKLOG_CAUSE: &str = "the writes outpace the removal, or the retry window holds too many";
-        // The audit may take long.
-        if self.supervisor.state.lock().retention.excess_cause.is_none() {
-            self.report_size(used_bytes, BACKLOG_CAUSE.to_owned());
         }
         let result = self.remove_history(&files, expired_height, excess_bytes).await;
         let obstacle = result.unwrap_or_else(|error| Some(format!("the removal has failed: {error:#}")));
@@ -350,7 +355,8 @@ impl Remover<'_> {
         tracing::info!("keeping the history from height {}", floors.retention.first_height);
         {
             let state = &mut self.supervisor.state.lock().retention;
-            *state = RetentionFloors { excess_cause: state.excess_cause.take(), ..floors };
+            let retention = Retention { is_full: state.retention.is_full, ..floors.retention };
+            *state = RetentionFloors { retention, excess_cause: state.excess_cause.take(), ..floors };
         }
         self.supervisor.send_directives()
     }

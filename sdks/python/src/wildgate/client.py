@@ -216,7 +216,11 @@ class Client:
             endpoint, response = self._gateways.retry_read(partial(open_stream, path), Deadline(self.timeout_s), path)
             # A stream may end inside a character.
             with closing(response), suppress(urllib3.exceptions.HTTPError, UnicodeDecodeError):
-                for record in map(parse_json, read_event_data(cast(BinaryIO, response))):
+                for event in read_event_data(cast(BinaryIO, response)):
+                    if isinstance(event, int):
+                        from_position = event
+                        continue
+                    record = parse_json(event)
                     from_position = record["position"] + 1
                     self._gateways.record_height(endpoint, record.get("height"))
                     yield record
