@@ -78,6 +78,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [long-runs](long-runs.md): Latency and memory over 30 minutes under `chaos`
 - [segments-and-checkpoints](segments-and-checkpoints.md): Sealed segments, starts and joins from a checkpoint
 - [retention](retention.md): Keeping a data directory within a size
+- [single-floor](single-floor.md): One floor in place of two, and how much less history a size holds
 - [catching-up](catching-up.md): Many validators that return together
 
 ## Beacon and draws

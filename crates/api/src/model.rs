@@ -41,7 +41,7 @@ pub struct Status {
     #[schema(value_type = u64)]
     pub next_draw_round: Round,
     pub beacon_period_s: u32,
-    /// Only with `retain`: the first position that this node still has.
+    /// Only with `retain`: the first position that has not been removed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = u64, required = false)]
     pub first_position: Option<Position>,

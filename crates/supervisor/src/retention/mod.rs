@@ -28,7 +28,7 @@ use wildgate_snapshot::prepare_floor;
 use wildgate_storage::Archive;
 use wildgate_types::{Height, KeptDraw, Peer, Position, Retention};
 
-use self::plan::{NetworkFiles, advance_ages, find_aged_height};
+use self::plan::{NetworkFiles, PendingPrefix, advance_ages, find_aged_height};
 use self::usage::measure_files;
 use crate::Supervisor;
 
@@ -112,6 +112,7 @@ struct Remover<'a> {
     age_time: Instant,
     store_time: Instant,
     audit_failure: Option<AuditFailure>,
+    pending_prefix: PendingPrefix,
 }
 
 struct AuditFailure {
@@ -140,6 +141,7 @@ impl Supervisor {
             age_time: Instant::now(),
             store_time: Instant::now() + MIN_STORE_INTERVAL,
             audit_failure: None,
+            pending_prefix: PendingPrefix::default(),
         };
         let remove_history = async {
             loop {
@@ -314,19 +316,23 @@ impl Remover<'_> {
             let max_height = ends.pop().unwrap_or_default().min(expired_height);
             ends.retain(|&end| end <= max_height);
             let step_bytes = excess_bytes.min(self.limit_bytes / AUDIT_STEP_DIVISOR);
-            let window_obstacle = format!(
-                "the rest is within the retry window of {} s or not sealed by a quorum; raise `retain`, or lower `retry_window`",
-                settings.scenario.get_retry_window().as_secs()
-            );
-            let Some(end_height) = files.select_floor(&ends, step_bytes) else {
-                return Ok(Some(window_obstacle));
-            };
-            match self.audit_prefix(end_height).await {
-                // A prefix ends at the next commit proof, which is much younger after a stall.
-                Ok(height) if height > max_height => return Ok(Some(window_obstacle)),
-                Ok(height) => heights = vec![height],
-                Err(cause) => return Ok(Some(format!("the audit before the removal has failed: {cause}"))),
+            if self.pending_prefix.0.is_none()
+                && let Some(end_height) = files.select_floor(&ends, step_bytes)
+            {
+                match self.audit_prefix(end_height).await {
+                    Ok(height) => self.pending_prefix.0 = Some(height),
+                    Err(cause) => {
+                        return Ok(Some(format!("the audit before the removal has failed: {cause}")));
+                    }
+                }
             }
+            let Some(height) = self.pending_prefix.take_removable(max_height) else {
+                return Ok(Some(format!(
+                    "the rest is within the retry window of {} s or not sealed by a quorum; raise `retain`, or lower `retry_window`",
+                    settings.scenario.get_retry_window().as_secs()
+                )));
+            };
+            heights = vec![height];
         }
         let Some(_lock) = RetentionIndex::try_lock_changes(data_dir)? else {
             return Ok(Some(READER_OBSTACLE.to_owned()));

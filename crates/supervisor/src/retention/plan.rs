@@ -32,6 +32,19 @@ pub(super) fn find_aged_height(ages: &[HeightAge], min_age: Duration) -> Height 
     ages.iter().rfind(|age| u128::from(age.age_ms) >= min_age.as_millis()).map_or(Height(0), |age| age.height)
 }
 
+/// The end of an audited prefix that the index does not list yet.
+///
+/// A prefix ends at the next commit proof in the chain, which can be much younger than the requested height.
+#[derive(Default)]
+pub(super) struct PendingPrefix(pub Option<Height>);
+
+impl PendingPrefix {
+    /// `None` until it is at `max_height` or below.
+    pub fn take_removable(&mut self, max_height: Height) -> Option<Height> {
+        self.0.take_if(|height| *height <= max_height)
+    }
+}
+
 /// The files above the floor.
 pub(super) struct NetworkFiles {
     /// The sealed segments of each validator.
@@ -117,6 +130,15 @@ mod tests {
         {
             assert_eq!(create_files(segment_counts).list_sealed_ends(3).pop(), expected.map(Height));
         }
+    }
+
+    #[test]
+    fn a_prefix_that_ends_within_the_retry_window_waits() {
+        let mut prefix = PendingPrefix(Some(Height(12)));
+        assert_eq!(
+            [10, 11, 12, 13].map(|height| prefix.take_removable(Height(height))),
+            [None, None, Some(Height(12)), None]
+        );
     }
 
     #[test]
