@@ -117,10 +117,11 @@ def test_restore_writes_sealed_segments_and_a_preset_keeps_the_size(start_networ
     save_segments(network)
     network.require_command("snapshot", tmp_path / "snapshot")
     copy.assert_launch("--from", tmp_path / "snapshot", "--scenario", "healthy")
-    descriptor_time_ns = (copy.directory / "history.json").stat().st_mtime_ns
+    # The file gets its name after the restore, and before any node starts.
+    restore_time_ns = (copy.directory / "settings.json").stat().st_ctime_ns
     first_paths = list(copy.directory.glob("*/*/0000000001-*.data"))
     assert len(first_paths) == 5
-    assert all(path.stat().st_mtime_ns <= descriptor_time_ns for path in first_paths)
+    assert all(path.stat().st_mtime_ns <= restore_time_ns for path in first_paths)
     assert copy.get_state()["retention"] == network.get_state()["retention"]
     assert copy.call_node("/v1/status", headers={"Host": "app.test"}).status == 200
 

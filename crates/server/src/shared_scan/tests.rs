@@ -139,7 +139,13 @@ fn closed_streams_beyond_the_end_of_the_log_do_not_accumulate() {
     for from in 0..10_000 {
         let (scan, sender) = (create_scan(&STREAM, None, from), mpsc::channel(1).0);
         let (end_position, output) = (Position(u64::MAX), ScanOutput::default());
-        queue.insert_subscriber(Box::new(Subscriber { scan, end_position, output, sender }));
+        queue.insert_subscriber(Box::new(Subscriber {
+            scan,
+            end_position,
+            output,
+            sender,
+            scanned_position: None,
+        }));
     }
     assert!(queue.count_subscribers() < 1_000);
 }
