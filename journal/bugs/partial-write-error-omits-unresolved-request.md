@@ -14,3 +14,16 @@ partial write had saved were also forgotten, so a refused repeat reported none a
 
 **Tests:** `test_partial_write_error_omits_unresolved_request`, `test_refused_repeat_of_a_partial_write_is_an_unknown_outcome`,
 their TypeScript equivalents, and `a_refused_repeat_of_a_partial_write_is_an_unknown_outcome`.
+
+## The count on a new client
+
+**Found by:** a model tester. A new client repeated a load of 30 records under the same key, with one field regenerated. It got `saved_count = 10`, and the documented recovery saved 20 records twice.
+
+**Cause:** A refusal of the records counted as proof that nothing was saved under the request's key.
+
+**Fix:** `idempotency_key_reused` now ends the call without a count. The gateway looks the key up before it refuses invalid records, so any other such refusal proves that the key is
+unused, and with it every later one. Only an oversized body gets no lookup, and under the caller's key it is an unknown outcome. A new route for the lookup would have been a feature, and a second request.
+
+**Cost:** Invalid records under a used key get 422 instead of 400, and their refusal needs the lease holder.
+
+**Tests:** `test_invalid_records_under_a_saved_key_are_a_reused_key`, and the last two conformance cases of `batches.toml`.

@@ -155,3 +155,16 @@ def test_busy_pipeline_does_not_age_its_new_writes(stack, start_network):
         # The gateway may date a write by the few before it.
         response, is_recent = read_message(stream), time.monotonic() - send_times[max(index - 6, 0)] < 0.9
         assert not (is_recent and b"may have expired" in response), f"write {index} was refused"
+
+
+def test_submit_does_not_advise_the_repeat_of_a_removed_write(start_network):
+    network = start_network(SCENARIO)
+    command, text = ["submit", "--idempotency-key", "import"], json.dumps(BET)
+    network.require_command(*command, input_text=text)
+    remove_position(network, 0)
+    result = network.run_command(*command, input_text=text)
+    assert (result.returncode, "could save them twice" in result.stderr, "--resume" in result.stderr) == (
+        1,
+        True,
+        False,
+    )

@@ -13,6 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use wildgate_api::Problem;
 use wildgate_client::LeaseState;
 use wildgate_http::require_control_token;
@@ -31,6 +32,7 @@ pub(super) const STATUS_PATH: &str = "/internal/lease";
 pub(super) const WRITES_PATH: &str = "/internal/writes";
 /// A batch takes further writes while it is smaller. A larger body is parsed off the threads that send receipts.
 pub(super) const TARGET_BATCH_BYTES: usize = 1 << 20;
+const MAX_CONCURRENT_PARSE_COUNT: usize = 4;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct HolderStatus {
@@ -92,7 +94,10 @@ async fn post_writes(State(admitter): State<Arc<WriteAdmitter>>, body: Bytes) ->
     let writes = if body.len() <= TARGET_BATCH_BYTES {
         parse_batch(&body)?
     } else {
-        tokio::task::spawn_blocking(move || parse_batch(&body))
+        // Parsed records take several times their text, and no budget counts them before their admission.
+        static PARSE_PERMITS: Semaphore = Semaphore::const_new(MAX_CONCURRENT_PARSE_COUNT);
+        let permit = PARSE_PERMITS.acquire().await;
+        tokio::task::spawn_blocking(move || (parse_batch(&body), permit).0)
             .await
             .expect("the runtime outlives its requests")?
     };

@@ -1,0 +1,28 @@
+# A lost draw that a new client repeats with only its key takes a later round
+
+It is open.
+
+- **Found by:** a model tester.
+- **Symptom:** Every attempt of a draw was dropped. After its round was public, a new client repeated the call with the same key and no `round`, and saved it on a later round without `late`.
+  Whoever holds the first attempt can choose between the two outcomes. The guide's recipe, which stores the round in `on_round`, is not affected.
+- **Cause:** Only the first client's memory binds the key to its round. The network has seen nothing, so this call and a first one are the same requests against the same state. No rule in the gateway or in an SDK can tell them apart.
+- **Test:** `test_lost_draw_keeps_its_round_on_a_new_client`, which is expected to fail without the round.
+
+## Attempts
+
+So a fix must store the binding durably before the draw leaves the client. A prototype on the Python SDK saved it as a record under a key derived from the draw's. Each row has 100 draws from four threads, on 4 validators:
+
+| Variant | Median, on demand | Median, periodic | `late`, on demand | Records |
+|---|---|---|---|---|
+| No binding | 23 ms | 40 ms | 0 | 100 |
+| One binding, and the draw with `allow_late` | 38 ms | 79 ms | 17 | 200 |
+| A new binding after each `round_due` | 36 ms | 80 ms | 0 | 200 |
+
+The second flags draws that were in time, because the round closes during the binding's commit. The third avoids that, but doubles the latency and puts a record that the app never wrote before each draw,
+which breaks programs that read the whole log. Hiding it needs requests without records in the chain, and so a new format of the chain, a route, and a second request in every SDK.
+
+A binding in the holder's memory needs no format. But a draw that a leader has seen is lost only when that gateway fails, and the binding would be lost with it.
+
+A fix is therefore possible, as a feature with a format of its own. It was not built.
+
+A first attempt that passes a public `round` is the same ambiguity in the other direction. That draw is saved as `late`, which is true.
