@@ -132,6 +132,7 @@ def test_forwarded_small_records_count_with_their_memory(start_network):
     network = start_network("gateways = 2")
     network.save_records(key="first", index=1)
     network.inject_fault("pause", validators=[0, 1])
+    network.inject_fault("gateway_crash", gateways=[0])
     body = json.dumps({"records": [{"kind": "b", "data": 0}] * 100_000}, separators=(",", ":")).encode()
     for write_index in range(130):
         network.call_node("/v1/records", body, index=1, headers={"Idempotency-Key": str(write_index)}, timeout_s=0.2)

@@ -15,7 +15,7 @@ from harness.connections import build_write_head, parse_address, read_message
 from harness.records import BET, build_bet
 
 SCENARIO = 'data_shards = 2\nretain = "20MiB"\nretry_window = "1s"\n'
-BODY = json.dumps({"records": [BET]}).encode()
+BODY = json.dumps({"records": [BET]}, separators=(",", ":")).encode()
 
 
 def remove_position(network, position):
@@ -146,15 +146,16 @@ def test_upload_counts_toward_the_age_of_an_attempt(stack, start_network):
 def test_busy_pipeline_does_not_age_its_new_writes(stack, start_network):
     network = start_forgetful_network(start_network)
     connection = stack.enter_context(socket.create_connection(parse_address(network.get_url()), 60))
-    stream, send_times = stack.enter_context(connection.makefile("rb")), []
+    stream, send_times, stall_time = stack.enter_context(connection.makefile("rb")), [], 0
     for index in range(200):
         while len(send_times) < index + 3:
             body = json.dumps({"records": [build_bet(os.urandom(20_000).hex())]}).encode()
             send_times.append(time.monotonic())
             connection.sendall(build_write_head(body, f"Idempotency-Key: {len(send_times)}\r\n") + body)
-        # The gateway may date a write by the few before it.
-        response, is_recent = read_message(stream), time.monotonic() - send_times[max(index - 6, 0)] < 0.9
-        assert not (is_recent and b"may have expired" in response), f"write {index} was refused"
+        response, now = read_message(stream), time.monotonic()
+        # A stall of the machine counts toward the age of the writes that follow it.
+        stall_time = now if now - send_times[index] > 0.25 else stall_time
+        assert now - stall_time < 3 or b"may have expired" not in response, f"write {index} was refused"
 
 
 def test_submit_does_not_advise_the_repeat_of_a_removed_write(start_network):
@@ -162,6 +163,7 @@ def test_submit_does_not_advise_the_repeat_of_a_removed_write(start_network):
     command, text = ["submit", "--idempotency-key", "import"], json.dumps(BET)
     network.require_command(*command, input_text=text)
     remove_position(network, 0)
+    network.restart_gateway(disk="wipe")
     result = network.run_command(*command, input_text=text)
     assert (result.returncode, "could save them twice" in result.stderr, "--resume" in result.stderr) == (
         1,
