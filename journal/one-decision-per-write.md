@@ -38,6 +38,7 @@ The first draft treated each 503 of the holder as temporary. With the age check 
 
 ## Costs
 
+- CPU time of both gateways per small keyed write, in three alternating runs on a crowded machine: through the holder 40, 46 and 47 µs before, and 41, 47 and 50 µs now. Forwarded: 45, 57 and 56 µs before, and 58, 62 and 61 µs now.
 - A conflicting or invalid keyed write needs a ready gateway, and with several gateways the holder. Without them it gets 503 or 504 instead of a prompt 422 or 400.
 - A forwarding gateway holds fewer small records: the budget counts 80 bytes more for each.
 - A forwarding gateway's 429 for a keyed write waits for a lookup, for at most 1 s.
