@@ -1,7 +1,9 @@
 //! Keeps the `KeyFiles` complete while this gateway holds the write lease: from the log up to its lease fence, and
 //! then from receipts. A standby follows the log, so that little is left to index when it takes the lease.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::os::fd::AsRawFd as _;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -37,6 +39,8 @@ const HEIGHTS_PER_UPDATE: u64 = 16;
 pub(crate) struct Indexer {
     gateway: Arc<Gateway>,
     directory: PathBuf,
+    /// It has the hashes of the removed keys.
+    network_dir: File,
     /// Saved writes that the `WriteTable` still holds. They outlive a failed update.
     update: IndexUpdate,
     /// The tenure of `update`, and of the writes in the `WriteTable`.
@@ -46,10 +50,11 @@ pub(crate) struct Indexer {
 }
 
 impl Indexer {
-    pub fn new(gateway: Arc<Gateway>, directory: PathBuf) -> Self {
+    pub fn new(gateway: Arc<Gateway>, directory: PathBuf, network_dir: File) -> Self {
         Self {
             gateway,
             directory,
+            network_dir,
             update: IndexUpdate::default(),
             lease_generation: None,
             last_fsync: (Height(0), Instant::now()),
@@ -85,13 +90,22 @@ impl Indexer {
 
     /// Gives the table the hashes of the keys below the present floor.
     async fn load_expired_keys(&self) -> anyhow::Result<()> {
-        let (gateway, network_dir) = (self.gateway.clone(), DataDir::new(&self.directory.join("../.."))?);
+        let network_dir =
+            DataDir::new(Path::new(&format!("/proc/self/fd/{}", self.network_dir.as_raw_fd())))?;
+        let gateway = self.gateway.clone();
         let retention = gateway.chain_index.read_retained().retention;
         if gateway.writes.table.get_expiry_height() == retention.first_height {
             return Ok(());
         }
         spawn_blocking(move || {
-            gateway.writes.table.replace_expired_keys(ExpiredKeys::read_from(&network_dir, retention)?);
+            let keys = ExpiredKeys::read_from(&network_dir, retention).map_err(|error| {
+                let (link, path) =
+                    (network_dir.get_path(), network_dir.get_path().read_link().unwrap_or_default());
+                anyhow::anyhow!(
+                    format!("{error:#}").replace(&*link.to_string_lossy(), &path.to_string_lossy())
+                )
+            })?;
+            gateway.writes.table.replace_expired_keys(keys);
             Ok(())
         })
         .await?

@@ -103,7 +103,8 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
     let NodeContext { config, committee, http_listener, report, faults, recorder, trace_config, .. } =
         context;
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-    let (mut access, index_dir) = (config.http_access.clone(), config.data_dir.clone());
+    let network_dir = context.network_dir.context("the node has not opened the network's directory")?;
+    let (mut access, index_dirs) = (config.http_access.clone(), (config.data_dir.clone(), network_dir));
     if config.trusted_validator.is_some() {
         access.max_connection_count /= trusted::DESCRIPTORS_PER_CLIENT;
     }
@@ -169,8 +170,14 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
                 .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
                 .enable_all()
                 .build()?;
-            let result =
-                runtime.block_on(run_tasks(gateway, router, http_listener, http_runtimes, access, index_dir));
+            let result = runtime.block_on(run_tasks(
+                gateway,
+                router,
+                http_listener,
+                http_runtimes,
+                access,
+                index_dirs,
+            ));
             // Dropping a runtime would wait for its blocking tasks.
             runtime.shutdown_background();
             result
@@ -326,7 +333,7 @@ async fn run_tasks(
     listener: TcpListener,
     http_runtimes: Vec<Handle>,
     access: HttpAccess,
-    index_dir: PathBuf,
+    (index_dir, network_dir): (PathBuf, std::fs::File),
 ) -> anyhow::Result<()> {
     let mut tasks = JoinSet::new();
 
@@ -346,7 +353,7 @@ async fn run_tasks(
             .await
             .context("cannot serve HTTP")
     });
-    let indexer = Indexer::new(gateway.clone(), index_dir);
+    let indexer = Indexer::new(gateway.clone(), index_dir, network_dir);
     tasks.spawn(lease::monitor_holders(gateway.writes.clone()));
     tasks.spawn(shard_server::serve_shards(gateway.clone()));
     tasks.spawn(maintenance::write_log(gateway.clone()));

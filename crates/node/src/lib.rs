@@ -51,6 +51,8 @@ pub type RoleFuture = std::pin::Pin<Box<dyn Future<Output = anyhow::Result<()>> 
 pub struct NodeContext {
     pub config: NodeConfig,
     pub committee: Arc<Committee>,
+    /// The network's data directory, for a gateway.
+    pub network_dir: Option<std::fs::File>,
     /// Bound by the supervisor. Gateways accept no peer connections and ignore theirs.
     pub peer_listener: TcpListener,
     pub http_listener: TcpListener,

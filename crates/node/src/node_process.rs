@@ -233,6 +233,8 @@ async fn serve_role(
         Peer::Producer(index) => Some(ConfirmationFile::open_file(&network_dir, marker_id, index.0)?),
         _ => None,
     };
+    let is_gateway = matches!(config.identity, Peer::Producer(_));
+    let network_dir = is_gateway.then(|| std::fs::File::open(network_dir.get_path())).transpose()?;
     config.data_dir = enter_directory(&config.data_dir)?;
     let (fault_sender, faults) = watch::channel(faults);
     let (report, reports) = watch::channel(NodeReport::default());
@@ -244,6 +246,7 @@ async fn serve_role(
     let context = NodeContext {
         config,
         committee,
+        network_dir,
         peer_listener,
         http_listener,
         faults,

@@ -71,6 +71,7 @@ impl Operators {
                 recorder: Default::default(),
                 config,
                 committee,
+                network_dir: None,
                 peer_listener,
                 http_listener,
                 faults,
