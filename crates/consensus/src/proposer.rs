@@ -220,7 +220,9 @@ impl Proposer {
         if has_new_certificate && is_idle {
             self.announce_pause(context, certificates, effects);
         } else if has_new_certificate {
-            self.learners.send_due_bundles(context, self.pacer.compute_interval(context), effects);
+            // Without input, the next proposal is later than the block interval.
+            let interval = self.pacer.compute_interval(context).max(time - context.now);
+            self.learners.send_due_bundles(context, interval, effects);
         }
         None
     }

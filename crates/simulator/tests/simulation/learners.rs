@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use wildgate_consensus::Input;
 use wildgate_simulator::{Cluster, ClusterConfig, DiskFault};
-use wildgate_types::{Height, Message, Peer, Rank, ValidatorIndex};
+use wildgate_types::{BeaconMode, Height, Message, Peer, Rank, ValidatorIndex};
 
 use crate::support::*;
 
@@ -32,8 +32,13 @@ impl Traffic {
 }
 
 fn start_observed_cluster() -> (Cluster, Rc<RefCell<Traffic>>) {
+    start_cluster_in_mode(BeaconMode::Periodic)
+}
+
+fn start_cluster_in_mode(beacon_mode: BeaconMode) -> (Cluster, Rc<RefCell<Traffic>>) {
     let mut config = ClusterConfig { max_latency: SECOND / 1_000, ..ClusterConfig::new(1, VALIDATOR_COUNT) };
     config.parameters.epoch_length = EPOCH_LENGTH;
+    config.parameters.beacon_mode = beacon_mode;
     let (mut cluster, traffic) = (Cluster::new(config), Rc::<RefCell<Traffic>>::default());
     cluster.set_batch_interval(Some(cluster.get_config().tuning.block_interval / 4));
     let shared_traffic = traffic.clone();
@@ -92,6 +97,22 @@ fn learners_answer_reads_of_the_last_block_before_a_pause() {
     cluster.run_for(SECOND / 100);
     let get_height = |index| get_replica(&cluster, index).get_chain().get_height();
     assert!((0..VALIDATOR_COUNT).all(|index| get_height(index) >= block.get_height()));
+}
+
+#[test]
+fn learners_get_each_block_of_an_idle_network_with_rounds_on_demand() {
+    let (mut cluster, traffic) = start_cluster_in_mode(BeaconMode::OnDemand);
+    wait_for_height(&mut cluster, 20);
+    cluster.set_batch_interval(None);
+    for _ in 0..5 {
+        cluster.run_for(SECOND);
+        let rank = *traffic.borrow().voters.keys().next_back().unwrap();
+        cluster.run_for(SECOND / 2);
+        let traffic = traffic.borrow();
+        let learner_count = traffic.learners.get(&rank).map_or(0, BTreeSet::len);
+        assert_eq!(traffic.voters[&rank].len() + learner_count, VALIDATOR_COUNT - 1);
+        assert!(learner_count > 0);
+    }
 }
 
 #[test]
