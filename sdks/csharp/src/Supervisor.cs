@@ -1,3 +1,4 @@
+using System.Collections.Concurrent;
 using System.Diagnostics;
 using System.Text;
 
@@ -10,6 +11,9 @@ internal sealed class Supervisor
     private const int MaxErrorLineCount = 200;
     private static readonly TimeSpan StopTimeout = TimeSpan.FromSeconds(30);
 
+    // The finalizer of an unreachable process would close its standard input.
+    private static readonly ConcurrentDictionary<Process, bool> RunningProcesses = new();
+
     private readonly Process process;
     private readonly Task<string> errorOutput;
     private readonly Lazy<Task> stop;
@@ -17,6 +21,7 @@ internal sealed class Supervisor
     public Supervisor(NetworkOptions options)
     {
         process = Binary.StartProcess(["up", "--json", "--exit-on-stdin-close", .. options.FormatArguments()]);
+        RunningProcesses[process] = true;
         errorOutput = ReadErrorOutputAsync(process.StandardError, options.OnWarning);
         stop = new(StopProcessAsync);
     }
@@ -67,6 +72,7 @@ internal sealed class Supervisor
     {
         using (process)
         {
+            RunningProcesses.TryRemove(process, out _);
             process.StandardInput.Close();
             using var timeout = new CancellationTokenSource(StopTimeout);
             using var registration = timeout.Token.Register(process.Kill);

@@ -1,6 +1,6 @@
 //! `wildgate up`
 
-use std::io;
+use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -19,7 +19,7 @@ pub struct Arguments {
     /// Start this machine's share of a network from `wildgate init`, without waiting for the others
     #[arg(long, conflicts_with_all = ["from_dir", "machine_count"])]
     host: Option<String>,
-    /// Stop the network when standard input ends, such as when the calling program dies
+    /// Stop the network when standard input ends, such as when the calling program dies, and not at a Ctrl-C that it handles
     #[arg(long, conflicts_with = "detach")]
     exit_on_stdin_close: bool,
     /// Use a temporary data directory, which is removed when the network stops
@@ -35,6 +35,10 @@ pub struct Arguments {
 
 pub async fn run_up(arguments: Arguments) -> Result<ExitCode> {
     let Arguments { detach, host, exit_on_stdin_close, temporary, data_dir, output, launch } = arguments;
+    if exit_on_stdin_close && !io::stdin().is_terminal() {
+        // The caller may survive a signal to its process group. This fails only for a session leader, which has its own.
+        let _ = rustix::process::setpgid(None, None);
+    }
     let mut signals = StopSignals::new()?;
     let wait_for_stop = async {
         let discard_input = || io::copy(&mut BlockingStream(io::stdin()), &mut io::sink());
