@@ -23,6 +23,16 @@ test("a bet that is placed during a beacon outage is paid once after it", async 
   const payouts = [];
   for await (const record of client.readRecords(position))
     if (record.kind === "payout") payouts.push(record.data);
-  const [face] = (await client.waitForDraw(position)).outcome;
-  assert.deepEqual(payouts, [{ wallet: bet.wallet, face, payoutCents: face === 4 ? 600 : 0 }]);
+  const { outcome, late } = await client.waitForDraw(position);
+  const [face] = outcome;
+  assert.deepEqual(payouts, [{ wallet: bet.wallet, face, payoutCents: late || face === 4 ? 600 : 0 }]);
+});
+
+test("the house forfeits a late roll", async () => {
+  // No die shows this face.
+  const bet = { id: "roll-2", wallet: 1n, face: 0, stakeCents: 100 };
+  const position = await network.runWithFault({ type: "expire_round", mode: "late", count: 1 }, () =>
+    submitBet(client, bet),
+  );
+  assert.equal(await settleBet(client, bet, position), 600);
 });

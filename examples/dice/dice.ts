@@ -19,8 +19,10 @@ export function submitBet(client: Client, bet: Bet): Promise<number> {
 
 /** Safe to call again after a timeout or a crash: the roll cannot change, and the payout is saved once. */
 export async function settleBet(client: Client, bet: Bet, position: number): Promise<number> {
-  const [face] = (await client.waitForDraw(position)).outcome;
-  const payoutCents = face === bet.face ? bet.stakeCents * FACE_COUNT : 0;
+  const { outcome, late } = await client.waitForDraw(position);
+  const [face] = outcome;
+  // The house has written the draw and has a stake, so it forfeits if it may have known the roll.
+  const payoutCents = late || face === bet.face ? bet.stakeCents * FACE_COUNT : 0;
   const payout = { kind: "payout", data: { wallet: bet.wallet, face, payoutCents } };
   await client.submitRecords([payout], { idempotencyKey: `payout-${position}` });
   return payoutCents;

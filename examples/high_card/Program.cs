@@ -25,8 +25,8 @@ async Task PayHighestCardAsync(WildgateTest test)
 
     var deal = await test.Client.ReadDrawsAsync(new() { Key = test.Key }).SingleAsync();
     var draw = await test.Client.WaitForDrawAsync(deal.Position);
-    // A scenario can make the draw late.
-    var expected = draw.Late ? new Payout(bets[0].Wallet, 250) : new(bets[draw.Outcome[0] > draw.Outcome[1] ? 0 : 1].Wallet, 350);
+    // The same holds if a scenario makes the draw late.
+    Payout expected = new(bets[draw.Outcome[0] > draw.Outcome[1] ? 0 : 1].Wallet, 350);
     AssertEqual(expected, await firstPayout);
 }
 

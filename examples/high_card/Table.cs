@@ -1,3 +1,4 @@
+using System.Collections.Concurrent;
 using Wildgate;
 
 namespace HighCard;
@@ -14,15 +15,29 @@ internal sealed class Table(WildgateClient client, string handId)
 {
     private const int DeckSize = 52;
 
+    // Stands for a database table, which keeps the round of each hand through a crash.
+    private static readonly ConcurrentDictionary<string, long> StoredRounds = new();
+
     public Task<Receipt> PlaceBetAsync(Bet bet, CancellationToken cancellationToken = default) =>
         client.SubmitRecordsAsync([new("bet", bet, handId)], new() { IdempotencyKey = $"{handId}/bet/{bet.Wallet}" }, cancellationToken);
 
-    /// <summary>Deals, and pays the winner. If the draw is late, its cards may have been known, so the stakes are returned.</summary>
+    /// <summary>Deals, and pays the winner. The dealer has no stake, so a late draw counts like any other.</summary>
     public async Task SettleHandAsync(CancellationToken cancellationToken = default)
     {
         // A full deck makes the record the same in every call, whatever the number of bets.
         var deck = DrawParameters.CreateShuffle(DeckSize, DeckSize);
-        var position = await client.SubmitDrawAsync(new("deal", new { }, handId), handId, deck, new() { IdempotencyKey = $"{handId}/deal" }, cancellationToken);
+        DrawOptions options = new()
+        {
+            IdempotencyKey = $"{handId}/deal",
+            // A repeat on another round would be a second draw.
+            Round = StoredRounds.TryGetValue(handId, out var storedRound) ? storedRound : null,
+            OnRound = (round, _) =>
+            {
+                StoredRounds[handId] = round;
+                return Task.CompletedTask;
+            },
+        };
+        var position = await client.SubmitDrawAsync(new("deal", new { }, handId), handId, deck, options, cancellationToken);
         var draw = await client.WaitForDrawAsync(position, cancellationToken: cancellationToken);
 
         // Only a bet that is saved before the draw counts.
@@ -36,9 +51,8 @@ internal sealed class Table(WildgateClient client, string handId)
             return;
         }
         var winner = bets.Zip(draw.Outcome).MaxBy(seat => seat.Second).First;
-        var payouts = draw.Late ? bets.Select(bet => new Payout(bet.Wallet, bet.StakeCents)) : [new(winner.Wallet, bets.Sum(bet => bet.StakeCents))];
-        var records = payouts.Select(payout => new LogRecord("payout", payout, handId));
-        await client.SubmitRecordsAsync(records, new() { IdempotencyKey = $"{handId}/payout" }, cancellationToken);
+        Payout payout = new(winner.Wallet, bets.Sum(bet => bet.StakeCents));
+        await client.SubmitRecordsAsync([new("payout", payout, handId)], new() { IdempotencyKey = $"{handId}/payout" }, cancellationToken);
     }
 
     /// <summary>What a player's device shows: the hand's payouts, as they are saved.</summary>
