@@ -100,6 +100,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [write-lease](write-lease.md): One set of idempotency keys for all gateways
 - [one-decision-per-write](one-decision-per-write.md): The same answers and faults through any gateway
 - [removed-keys](removed-keys.md): Idempotency keys that outlive their records, and the age of an attempt
+- [read-failover](read-failover.md): How a client learns that its gateway is behind or cut off
 - [sdk-failover](sdk-failover.md): When a client changes its gateway, and how it still reads its own writes
 - [gateway-overload](gateway-overload.md): Recovering from a retry storm, and memory over long runs
 - [gateway-per-record](gateway-per-record.md): The floor under the default load, a JSON scanner, and the tail at 50,000 writes/s

@@ -8,3 +8,6 @@
 - **Cost:** The encoded array is in memory until the call ends. The model tester `porters` measured a blocked event loop for 2.2 s per million bets, which timed out a concurrent call,
   and 1.5 million bets exhausted a heap of 256 MiB. The fix stays, because the loss was silent. `array.values()` avoids both.
 - **Tests:** "submitInBatches saves an array or a set as it was at the call" and "an encoding error in an array follows the earlier requests" in `http.test.ts`.
+
+The encoded batches are now `Buffer`s, which are outside the heap ("submitInBatches keeps the encoding of an array outside the heap"). The blocked event loop stays:
+a call can save the array as it was only by reading every record before it returns, and JavaScript has no copy-on-write. Freezing the records would visit them all too, and break the caller.

@@ -73,7 +73,7 @@ class CaseChecker:
         self.check_key(exchange["key"], request.headers["idempotency-key"])
         records = expand_records(exchange.get("records", arguments["records"]))
         if "round" in exchange:
-            draw = {"id": arguments["draw_id"], "round": exchange["round"], **arguments["parameters"]}
+            draw = {**arguments["parameters"], "id": arguments["draw_id"], "round": exchange["round"]}
             records = [records[0] | {"draw": draw}]
         is_body_expected = json.loads(request.body) == {"records": records}
         assert is_body_expected, request.body[:200]

@@ -127,7 +127,9 @@ def test_replaced_response_is_an_unknown_outcome(network, submit_values):
 
 
 def test_refusal_after_unsaved_attempts_is_definite(network, submit_values):
-    with run_write_proxy(network, lambda *_: build_response(503, "Connection: close\r\n"), refuse_attempt) as url:
+    problem = json.dumps({"title": "Service Unavailable", "status": 503, "detail": "the node is not ready"})
+    response = build_response(503, "Connection: close\r\n", problem)
+    with run_write_proxy(network, lambda *_: response, refuse_attempt) as url:
         assert submit_values(url, 1) == ["refused"]
     assert read_values(network) == []
 

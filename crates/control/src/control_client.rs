@@ -131,8 +131,8 @@ impl ControlClient {
     /// and no process updates a directory for clients. Fails unless a supervisor answers.
     pub async fn attach(descriptor: &mut NetworkDescriptor) -> Result<Self> {
         let client = Self::new(descriptor)?;
-        if let Some((client, gateway_url)) = client.select_majority().await? {
-            descriptor.gateway_url = gateway_url;
+        if let Some((client, current)) = client.select_majority().await? {
+            (descriptor.gateway_url, descriptor.gateway_urls) = (current.gateway_url, current.gateway_urls);
             return Ok(client);
         }
         let state = client.get_state().await?;
@@ -144,7 +144,7 @@ impl ControlClient {
 
     /// A client that prefers a machine of the majority, and the `gateway_url` there. `None` if no such machine
     /// answers, and on one machine.
-    pub async fn select_majority(&self) -> Result<Option<(Self, String)>> {
+    pub async fn select_majority(&self) -> Result<Option<(Self, NetworkDescriptor)>> {
         let mut urls: Vec<_> = self.urls.iter().map(String::as_str).collect();
         let Some(first_url) = self.select_machine(&urls).await?.filter(|_| urls.len() > 1) else {
             return Ok(None);
@@ -155,7 +155,7 @@ impl ControlClient {
             let request = client.request_json::<NetworkDescriptor>(Method::GET, &path, None);
             let descriptor = tokio::time::timeout(MAJORITY_PROBE_TIMEOUT, request).await??;
             client.urls.extend(self.urls.iter().filter(|other| *other != url).cloned());
-            anyhow::Ok((client, descriptor.gateway_url))
+            anyhow::Ok((client, descriptor))
         };
         // One machine first, because each probe causes a request to every machine.
         if let Ok(selection) = probe_machine(first_url).await {

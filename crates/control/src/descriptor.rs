@@ -136,8 +136,8 @@ impl NetworkDescriptor {
         self.dashboard_url = format_dashboard_url(&self.control_url, &self.control_token);
         if let [machine] = &mut self.machines[..] {
             machine.control_url.clone_from(&self.control_url);
-            for url in self.gateways.iter_mut().map(|gateway| &mut gateway.url).chain([&mut self.gateway_url])
-            {
+            let node_urls = self.gateways.iter_mut().map(|gateway| &mut gateway.url);
+            for url in node_urls.chain(&mut self.gateway_urls).chain([&mut self.gateway_url]) {
                 let mut parsed = reqwest::Url::parse(url)?;
                 parsed.set_host(control_url.host_str())?;
                 *url = parsed.origin().ascii_serialization();

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use wildgate_api::Receipt;
 use wildgate_types::Position;
-use wildgate_types::counts::format_count;
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 
 use crate::{Client, Error, KeyHistory, Record, generate_idempotency_key};
@@ -21,9 +20,8 @@ struct QueuedRecord {
 
 /// Saves records in the order in which they are queued.
 ///
-/// One request is in flight at a time, and the records that are queued meanwhile form the next one. A request
-/// that may have been admitted is resent beyond the retry timeout, for as long as the gateway accepts connections.
-/// If it stays unresolved, the batcher stops, since later records could overtake it: see
+/// One request is in flight at a time, and the records that are queued meanwhile form the next one. If a request
+/// is still unresolved at the client's retry timeout, the batcher stops, since later records could overtake it: see
 /// [`Error::get_unresolved_records`].
 #[derive(Clone)]
 pub struct Batcher {
@@ -95,24 +93,15 @@ async fn run_batcher(client: Client, mut queue: mpsc::UnboundedReceiver<QueuedRe
 async fn submit_entries(client: &Client, entries: &[QueuedRecord]) -> Result<Receipt, Error> {
     let (key, records) =
         (generate_idempotency_key(), Vec::from_iter(entries.iter().map(|entry| &entry.record)));
-    loop {
-        let mut result = client.submit_encoded_records(&key, KeyHistory::Unused, &records).await;
-        if let Err(Error::RetryTimeout { write, source, .. }) = &mut result
-            && !source.is_final()
-        {
-            if !client.unresolved_rounds.lock().contains_key(&key) {
-                // No attempt was admitted.
-                *write = None;
-            } else if !source.is_connect_error() {
-                tracing::warn!(
-                    "a request of {} has no receipt yet, and is resent: {source}",
-                    format_count(records.len() as u64, "record")
-                );
-                continue;
-            }
-        }
-        return result;
+    let mut result = client.submit_encoded_records(&key, KeyHistory::Unused, &records).await;
+    if let Err(Error::RetryTimeout { write, source, .. }) = &mut result
+        && !source.is_final()
+        && !client.unresolved_rounds.lock().contains_key(&key)
+    {
+        // No attempt was admitted.
+        *write = None;
     }
+    result
 }
 
 fn send_replies(entries: Vec<QueuedRecord>, result: Result<Receipt, Arc<Error>>) {

@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use reqwest::{Method, RequestBuilder, Response, header};
-use serde::de::DeserializeOwned;
-use wildgate_api::{Problem, Status};
+use parking_lot::RwLock;
+use reqwest::{Method, RequestBuilder, Response, StatusCode, header};
+use serde::de::{DeserializeOwned, IgnoredAny};
+use wildgate_api::{HEIGHT_HEADER, Problem, STALLED_HEADER, Status};
 use wildgate_node::INSTANCE_HEADER;
 use wildgate_node::build_http_client;
 use wildgate_trace::{INTERNAL_USER_AGENT, SDK_USER_AGENT};
+use wildgate_types::Height;
 
 use crate::Error;
 use crate::gateways::{GatewayPool, Server};
@@ -18,10 +20,11 @@ use crate::retry::{DEFAULT_RETRY_TIMEOUT, Deadline, retry_request};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Above the longest silence of a working server: an idle stream's 15 s, or a write before its 504.
 const READ_TIMEOUT: Duration = Duration::from_secs(40);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(crate) struct HttpEndpoint {
-    http: reqwest::Client,
+    http: Arc<RwLock<reqwest::Client>>,
     pub pool: Arc<GatewayPool>,
     pub token: Option<Arc<str>>,
     pub instance_id: Option<Arc<str>>,
@@ -39,7 +42,7 @@ fn create_http_client() -> reqwest::Result<reqwest::Client> {
 impl HttpEndpoint {
     pub fn new(url: &str) -> Result<Self, Error> {
         Ok(Self {
-            http: create_http_client()?,
+            http: Arc::new(create_http_client()?.into()),
             pool: GatewayPool::new(url, std::iter::empty())?.into(),
             token: None,
             instance_id: None,
@@ -51,7 +54,13 @@ impl HttpEndpoint {
     }
 
     pub fn create_independent(&self) -> Result<Self, Error> {
-        Ok(Self { http: create_http_client()?, ..self.clone() })
+        Ok(Self { http: Arc::new(create_http_client()?.into()), ..self.clone() })
+    }
+
+    /// A NAT that has lost its state drops the bytes of all pooled connections, and each would cost a timeout.
+    pub fn replace_connections(&self) -> reqwest::Result<()> {
+        *self.http.write() = create_http_client()?;
+        Ok(())
     }
 
     pub fn create_deadline(&self) -> Deadline {
@@ -59,7 +68,7 @@ impl HttpEndpoint {
     }
 
     pub fn build_request(&self, server: &Server, method: Method, path: &str) -> RequestBuilder {
-        let mut request = self.http.request(method, format!("{}{path}", server.url));
+        let mut request = self.http.read().request(method, format!("{}{path}", server.url));
         if let Some(token) = &self.token {
             request = request.bearer_auth(token.trim());
         }
@@ -77,26 +86,44 @@ impl HttpEndpoint {
         request
     }
 
-    /// One attempt. It fails if `server` lacks a height that another has shown, so that a client reads its own writes.
+    async fn fetch_height(&self, server: &Server) -> Result<(), Error> {
+        let fetch_status = |path| fetch_json::<Status>(self.build_request(server, Method::GET, path));
+        // Unlike `/v1/status`, no request fault selects this route.
+        let status = match fetch_status("/readyz").await {
+            // A gateway that is not ready may still answer reads.
+            Err(error) if error.get_status() == Some(503) => fetch_status("/v1/status").await,
+            result => result,
+        };
+        server.raise_height(status?.committed_height);
+        Ok(())
+    }
+
+    /// One attempt. It fails if `server` lacks a height that another has shown, so that no read goes backward.
     pub async fn send_read(&self, server: &Server, path: &str) -> Result<Response, Error> {
-        let seen_height = self.pool.get_seen_height();
-        if server.get_height() < seen_height {
-            // Unlike `/v1/status`, no request fault selects this route.
-            let status: Status = fetch_json(self.build_request(server, Method::GET, "/readyz")).await?;
-            server.record_height(status.committed_height);
+        let min_height = self.pool.get_max_height();
+        if server.get_height() < min_height {
+            self.fetch_height(server).await?;
         }
-        let height = server.get_height();
-        if height < seen_height {
-            let detail = format!("{} is at height {height}; expected at least {seen_height}", server.url);
-            return Err(Problem::create_unavailable(detail).with_retry_after(0).into());
+        check_height(server, min_height)?;
+        let response = send_request(self.build_request(server, Method::GET, path)).await?;
+        let headers = response.headers();
+        if let Some(height) = headers.get(HEIGHT_HEADER).and_then(|value| value.to_str().ok()?.parse().ok()) {
+            server.raise_height(Height(height));
         }
-        send_request(self.build_request(server, Method::GET, path)).await
+        // Unless another gateway is ahead, the whole network may be stalled, and reads continue.
+        if headers.contains_key(STALLED_HEADER) && self.pool.claim_probe() {
+            for other in self.pool.servers.iter().filter(|other| other.index != server.index) {
+                let _ = tokio::time::timeout(PROBE_TIMEOUT, self.fetch_height(other)).await;
+                check_height(server, other.get_height())?;
+            }
+        }
+        Ok(response)
     }
 
     pub async fn get_status(&self, deadline: Deadline) -> Result<Status, Error> {
-        retry_request(&self.pool, deadline, |server| async {
+        retry_request(self, deadline, |server| async {
             let status: Status =
-                serde_json::from_slice(&self.send_read(server, "/v1/status").await?.bytes().await?)?;
+                serde_json::from_slice(&read_json_body(self.send_read(server, "/v1/status").await?).await?)?;
             server.record_height(status.committed_height);
             Ok(status)
         })
@@ -104,8 +131,8 @@ impl HttpEndpoint {
     }
 
     pub async fn get_bytes(&self, path: &str, deadline: Deadline) -> Result<Bytes, Error> {
-        retry_request(&self.pool, deadline, |server| async {
-            Ok(self.send_read(server, path).await?.bytes().await?)
+        retry_request(self, deadline, |server| async {
+            read_json_body(self.send_read(server, path).await?).await
         })
         .await
     }
@@ -113,6 +140,30 @@ impl HttpEndpoint {
     pub async fn get_json<T: DeserializeOwned>(&self, path: &str, deadline: Deadline) -> Result<T, Error> {
         Ok(serde_json::from_slice(&self.get_bytes(path, deadline).await?)?)
     }
+}
+
+fn check_height(server: &Server, min_height: Height) -> Result<(), Error> {
+    let height = server.get_height();
+    if height < min_height {
+        let detail = format!("{} is at height {height}; expected at least {min_height}", server.url);
+        return Err(Problem::create_unavailable(detail).with_retry_after(0).into());
+    }
+    Ok(())
+}
+
+async fn read_json_body(response: Response) -> Result<Bytes, Error> {
+    // Without these headers, a lost connection is the end of the body.
+    let is_framed = [header::CONTENT_LENGTH, header::TRANSFER_ENCODING]
+        .iter()
+        .any(|name| response.headers().contains_key(name));
+    let body = response.bytes().await?;
+    if !is_framed
+        && matches!(body[..], [] | [b'{', ..])
+        && serde_json::from_slice::<IgnoredAny>(&body).is_err()
+    {
+        return Err(Error::TruncatedResponse);
+    }
+    Ok(body)
 }
 
 /// One attempt. An error status becomes `Error::Problem`.
@@ -125,14 +176,24 @@ pub(crate) async fn send_request(request: RequestBuilder) -> Result<Response, Er
 }
 
 /// A proxy answers with its own kind of body, and may give `Retry-After` as a date.
-async fn read_problem(response: Response) -> reqwest::Result<Problem> {
+async fn read_problem(response: Response) -> Result<Problem, Error> {
     let status = response.status();
     let get_header = |name| response.headers().get(name).and_then(|value| value.to_str().ok());
     let retry_after_s = get_header(header::RETRY_AFTER).and_then(parse_retry_after);
     let location = get_header(header::LOCATION).map(str::to_owned);
-    let text = response.text().await?;
-    let problem: Problem =
-        serde_json::from_str(&text).unwrap_or_else(|_| Problem::new(status, location.unwrap_or(text)));
+    // Only the body of a 422 tells whether the key's write is saved.
+    let body = match status {
+        StatusCode::UNPROCESSABLE_ENTITY => read_json_body(response).await?,
+        _ => response.bytes().await?,
+    };
+    let problem: Problem = serde_json::from_slice(&body).unwrap_or_else(|_| {
+        let detail = location.unwrap_or_else(|| String::from_utf8_lossy(&body).into());
+        if status == StatusCode::SERVICE_UNAVAILABLE {
+            // Only the gateway's own 503 proves that it has not admitted a write.
+            return Problem::new(StatusCode::BAD_GATEWAY, format!("a proxy answered 503 {detail}"));
+        }
+        Problem::new(status, detail)
+    });
     Ok(match retry_after_s {
         Some(seconds) => problem.with_retry_after(seconds),
         None => problem,
@@ -147,5 +208,5 @@ fn parse_retry_after(text: &str) -> Option<u32> {
 }
 
 pub(crate) async fn fetch_json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, Error> {
-    Ok(serde_json::from_slice(&send_request(request).await?.bytes().await?)?)
+    Ok(serde_json::from_slice(&read_json_body(send_request(request).await?).await?)?)
 }

@@ -48,6 +48,9 @@ pub enum Error {
     /// The `source` of a `RetryTimeout`.
     #[error("no response within {0:?}")]
     AttemptTimeout(Duration),
+    /// The `source` of a `RetryTimeout`.
+    #[error("the connection closed before the end of the response")]
+    TruncatedResponse,
     #[error("the draw at position {position} is still pending after {timeout:?}")]
     DrawTimeout { position: Position, timeout: Duration },
     #[error("the record stream has position {actual}; expected {expected}")]
@@ -171,6 +174,11 @@ impl Error {
             || CONTENT_REFUSAL_PREFIXES.iter().any(|prefix| problem.detail.starts_with(prefix))
     }
 
+    /// Whether no gateway can have admitted an attempt with the same body.
+    pub(crate) fn is_body_invalid(&self) -> bool {
+        matches!(self, Self::Problem(problem) if problem.code.is_none()) && self.is_content_refused()
+    }
+
     /// Whether the gateway refused the records after a lookup of their key. It reads no oversized body.
     pub(crate) fn is_key_checked(&self) -> bool {
         matches!(self, Self::Problem(problem) if !problem.detail.starts_with("the request body has "))
@@ -227,6 +235,7 @@ impl Error {
         match self {
             Self::Problem(problem) => matches!(problem.status, 408 | 429 | 502 | 503 | 504),
             Self::Transport(error) => !error.is_builder(),
+            Self::TruncatedResponse => true,
             _ => false,
         }
     }

@@ -1,16 +1,23 @@
 //! The servers that a client may use: which one is current, and the heights that each has shown.
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use wildgate_types::Height;
 
 use crate::Error;
+
+/// While its gateway is stalled, a client asks the others for their heights once per interval.
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) struct Server {
     pub index: usize,
     pub url: String,
     /// The highest height in its responses.
     height: AtomicU64,
+    /// The highest of those that the app has been shown.
+    seen_height: AtomicU64,
 }
 
 impl Server {
@@ -19,6 +26,11 @@ impl Server {
     }
 
     pub fn record_height(&self, height: Height) {
+        self.raise_height(height);
+        self.seen_height.fetch_max(height.0, Ordering::Relaxed);
+    }
+
+    pub fn raise_height(&self, height: Height) {
         self.height.fetch_max(height.0, Ordering::Relaxed);
     }
 }
@@ -27,6 +39,7 @@ impl Server {
 pub(crate) struct GatewayPool {
     pub servers: Vec<Server>,
     current_index: AtomicUsize,
+    last_probe_time: Mutex<Option<Instant>>,
 }
 
 impl GatewayPool {
@@ -38,10 +51,15 @@ impl GatewayPool {
             }
             let url = url.trim_end_matches('/');
             if servers.iter().all(|server| server.url != url) {
-                servers.push(Server { index: servers.len(), url: url.to_owned(), height: 0.into() });
+                servers.push(Server {
+                    index: servers.len(),
+                    url: url.to_owned(),
+                    height: 0.into(),
+                    seen_height: 0.into(),
+                });
             }
         }
-        Ok(Self { servers, current_index: 0.into() })
+        Ok(Self { servers, current_index: 0.into(), last_probe_time: None.into() })
     }
 
     pub fn get_current_index(&self) -> usize {
@@ -59,7 +77,29 @@ impl GatewayPool {
         index
     }
 
+    /// For a stream of the server at `index` that has ended.
+    pub fn leave_server(&self, index: usize) {
+        if self.get_current_index() == index {
+            self.fail_over(index);
+        }
+    }
+
+    /// Returns whether the caller should probe the other servers now.
+    pub fn claim_probe(&self) -> bool {
+        let mut last_time = self.last_probe_time.lock();
+        last_time.take_if(|time| time.elapsed() >= PROBE_INTERVAL);
+        let is_due = last_time.is_none();
+        last_time.get_or_insert_with(Instant::now);
+        is_due
+    }
+
     pub fn get_seen_height(&self) -> Height {
+        Height(
+            self.servers.iter().map(|server| server.seen_height.load(Ordering::Relaxed)).max().unwrap_or(0),
+        )
+    }
+
+    pub fn get_max_height(&self) -> Height {
         self.servers.iter().map(Server::get_height).max().unwrap_or_default()
     }
 }

@@ -118,10 +118,12 @@ impl Network {
     ) -> Result<Self, Error> {
         let mut control = HttpEndpoint::new(control_url)?;
         control.token = Some(token.into());
-        let mut descriptor = control.get_json("/v1/descriptor", control.create_deadline()).await?;
+        let mut descriptor: NetworkDescriptor =
+            control.get_json("/v1/descriptor", control.create_deadline()).await?;
         let mut control = ControlClient::new(&descriptor)?;
-        if let Some(selection) = control.select_majority().await? {
-            (control, descriptor.gateway_url) = selection;
+        if let Some((majority_control, current)) = control.select_majority().await? {
+            control = majority_control;
+            (descriptor.gateway_url, descriptor.gateway_urls) = (current.gateway_url, current.gateway_urls);
         }
         crate::locate_gateway(&mut descriptor, gateway_url).await?;
         Self::new(descriptor, control, None)

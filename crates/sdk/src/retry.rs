@@ -5,7 +5,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::Error;
-use crate::gateways::{GatewayPool, Server};
+use crate::endpoint::HttpEndpoint;
+use crate::gateways::Server;
 
 pub(crate) const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 pub(crate) const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -37,29 +38,36 @@ impl Deadline {
     }
 }
 
+/// Another server may have taken a gateway's address, so such a refusal is final only if all gateways answer so.
+fn is_access_refused(error: &Error) -> bool {
+    matches!(error.get_status(), Some(401 | 403 | 421))
+}
+
 /// Repeats `send_attempt`, which must be idempotent, until it succeeds, is refused, or `deadline` has passed.
 /// It waits only after an attempt has failed on every server.
 pub(crate) async fn retry_request<'a, T, F>(
-    pool: &'a GatewayPool,
+    endpoint: &'a HttpEndpoint,
     deadline: Deadline,
     mut send_attempt: impl FnMut(&'a Server) -> F,
 ) -> Result<T, Error>
 where
     F: Future<Output = Result<T, Error>>,
 {
+    let pool = &endpoint.pool;
     let (mut backoff, mut attempt_timeout) = (FIRST_RETRY_DELAY, FIRST_ATTEMPT_TIMEOUT);
     loop {
         // Jitter keeps the clients of a restarted gateway from returning all at once.
         let mut delay = backoff.mul_f64(rand::random_range(0.5..=1.0));
         let (mut index, mut untried_count) = (pool.get_current_index(), pool.servers.len());
-        let mut has_timeout = false;
+        let (mut has_timeout, mut retryable_error) = (false, None);
         let error = loop {
             let timeout = attempt_timeout.min(deadline.get_remaining());
             let error = match tokio::time::timeout(timeout, send_attempt(&pool.servers[index])).await {
-                Ok(Err(error)) if error.is_retryable() => error,
+                Ok(Err(error)) if error.is_retryable() || is_access_refused(&error) => error,
                 Ok(result) => return result,
                 Err(_) => {
                     has_timeout = true;
+                    endpoint.replace_connections()?;
                     Error::AttemptTimeout(timeout)
                 }
             };
@@ -69,7 +77,13 @@ where
                 break error;
             }
             (index, untried_count) = (pool.fail_over(index), untried_count - 1);
-            if untried_count == 0 || deadline.get_remaining().is_zero() {
+            let is_last = untried_count == 0 || deadline.get_remaining().is_zero();
+            if !is_access_refused(&error) {
+                retryable_error = Some(error);
+            } else if is_last && retryable_error.is_none() {
+                return Err(error);
+            }
+            if let Some(error) = retryable_error.take_if(|_| is_last) {
                 break error;
             }
         };

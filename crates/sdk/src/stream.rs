@@ -84,7 +84,7 @@ impl RecordStream {
                 format!("/v1/records/stream?from={}{}", self.next_position, self.filter_query),
             );
             let (response, server_index) =
-                retry_request(&endpoint.pool, endpoint.create_deadline(), |server| async {
+                retry_request(endpoint, endpoint.create_deadline(), |server| async {
                     Ok((endpoint.send_read(server, &path).await?, server.index))
                 })
                 .await?;
@@ -95,6 +95,7 @@ impl RecordStream {
             self.chunk = chunk;
         } else {
             self.response = None;
+            self.endpoint.pool.leave_server(self.server_index);
             self.decoder.clear();
             // A server that ends every stream at once must not cause a busy loop.
             tokio::time::sleep(FIRST_RETRY_DELAY).await;

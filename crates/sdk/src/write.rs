@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use wildgate_api::{IDEMPOTENCY_KEY_HEADER, Problem, ProblemCode, Receipt};
 use wildgate_beacon::{DrawKind, DrawRequest};
 use wildgate_types::limits::{MAX_IDEMPOTENCY_KEY_BYTES, MAX_REQUEST_BYTES};
-use wildgate_types::{Height, Position, Round, hash_parts};
+use wildgate_types::{Digest, Height, Position, Round, hash_parts};
 
 use crate::client::RecordPage;
 use crate::endpoint::fetch_json;
@@ -23,9 +23,9 @@ use crate::{Client, Error, Record, build_request_body};
 
 const MAX_BATCH_BYTES: usize = 4 << 20;
 
-/// The keys that have an attempt with an unknown result and no receipt yet, each with its draw's round and the start of
-/// the first such attempt.
-pub(crate) type UnresolvedRounds = Arc<Mutex<HashMap<String, (Option<Round>, Instant)>>>;
+/// The keys that have an attempt with an unknown result and no receipt yet, each with its draw's round, the start of
+/// the first such attempt, and the hash of their body unless they differ.
+pub(crate) type UnresolvedRounds = Arc<Mutex<HashMap<String, (Option<Round>, Instant, Option<Digest>)>>>;
 
 /// By the key of each incomplete `submit_batches`: its first start, and how many of its records are confirmed.
 pub(crate) type IncompleteLoads = Arc<Mutex<HashMap<String, (Instant, usize)>>>;
@@ -109,8 +109,12 @@ struct AttemptGuard<'a> {
 impl Drop for AttemptGuard<'_> {
     fn drop(&mut self) {
         self.write.is_unresolved.store(true, Ordering::Relaxed);
+        let body_hash = hash_parts(&[&self.write.body]);
         let mut rounds = self.unresolved_rounds.lock();
-        rounds.entry(self.write.key.to_owned()).or_insert((None, self.start_time)).0 = self.write.draw_round;
+        let (round, _, common_hash) =
+            rounds.entry(self.write.key.to_owned()).or_insert((None, self.start_time, Some(body_hash)));
+        *round = self.write.draw_round;
+        common_hash.take_if(|hash| *hash != body_hash);
     }
 }
 
@@ -403,7 +407,7 @@ impl Client {
 
     async fn retry_write(&self, write: &Write<'_>, call: Call) -> Result<Receipt, Error> {
         let send_attempt = |server| self.send_attempt(server, write, call);
-        retry_request(&self.endpoint.pool, call.deadline, send_attempt).await.map_err(|error| {
+        retry_request(&self.endpoint, call.deadline, send_attempt).await.map_err(|error| {
             let is_resend = self.is_resend(write);
             let may_be_saved = is_resend || write.key_history != KeyHistory::Unused;
             if matches!(error, Error::RetryTimeout { .. }) || (may_be_saved && !error.is_content_refused()) {
@@ -448,6 +452,11 @@ impl Client {
         if let Ok(receipt) = &result {
             server.record_height(receipt.height);
             self.unresolved_rounds.lock().remove(key);
+        } else if result.as_ref().is_err_and(Error::is_body_invalid) {
+            let (body_hash, mut rounds) = (hash_parts(&[&write.body]), self.unresolved_rounds.lock());
+            if rounds.get(key).is_some_and(|(_, _, common_hash)| *common_hash == Some(body_hash)) {
+                rounds.remove(key);
+            }
         }
         result
     }

@@ -51,7 +51,8 @@ async fn a_resend_is_the_same_request_and_allows_late_only_after_an_unknown_resu
     for (response, is_unknown) in [
         ("408 Request Timeout\r\n\r\n", false),
         ("429 Too Many Requests\r\nRetry-After: soon\r\n\r\n", false),
-        ("503 Service Unavailable\r\n\r\n[]", false),
+        ("503 Unavailable\r\n\r\n{\"title\": \"\", \"status\": 503, \"detail\": \"\"}", false),
+        ("503 Service Unavailable\r\n\r\n[]", true),
         ("502 Bad Gateway\r\n\r\n<html>", true),
         ("504 Gateway Timeout\r\n\r\n{}", true),
         ("200 OK\r\nContent-Length: 100\r\n\r\n{", true),
@@ -275,7 +276,7 @@ async fn batches_report_their_saved_records_and_are_repeated_with_one_key() {
 #[tokio::test]
 async fn a_batcher_stops_at_an_unresolved_request_and_returns_all_its_records() {
     // After the last response, the port refuses connections.
-    for responses in [&[CLOSE, UNAUTHORIZED][..], &[CLOSE]] {
+    for responses in [&[CLOSE, UNAUTHORIZED][..], &[CLOSE], &["503 Maintenance\r\n\r\n<html>"]] {
         let (client, _) = serve_responses(responses).await;
         let batcher = Batcher::new(client.with_retry_timeout(Duration::from_secs(2)));
         let first = batcher.queue_record(&create_bet()).await.unwrap();
@@ -288,8 +289,31 @@ async fn a_batcher_stops_at_an_unresolved_request_and_returns_all_its_records() 
 }
 
 #[tokio::test]
+async fn a_timeout_discards_the_idle_connections() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+    // Each connection answers one request, and then drops all bytes, as behind a NAT that has lost its state.
+    let serve_connections = async |count| {
+        let mut streams = Vec::new();
+        for _ in 0..count {
+            let mut stream = BufReader::new(listener.accept().await.unwrap().0);
+            while stream.read_line(&mut String::new()).await.unwrap() > 2 {}
+            streams.push(stream);
+        }
+        for stream in &mut streams {
+            stream.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}").await.unwrap();
+        }
+        streams
+    };
+    let read_page = async || client.read_record_page(Position(0), 1).await.unwrap();
+    let _open =
+        tokio::join!(serve_connections(5), read_page(), read_page(), read_page(), read_page(), read_page());
+    tokio::join!(serve_connections(1), read_page());
+}
+
+#[tokio::test]
 async fn a_truncated_422_is_an_unknown_outcome() {
-    let (client, _) = serve_responses(&["422 Reused\r\n\r\n{\"deta"]).await;
+    let (client, _) = serve_responses(&["422 Reused\r\n\r\n{\"deta", UNAUTHORIZED]).await;
     assert!(client.submit_records(&[create_bet()]).await.unwrap_err().get_unresolved_write().is_some());
 }
 

@@ -1,7 +1,7 @@
 //! The in-memory index of a committed chain that the read routes share.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{RwLock, RwLockReadGuard};
 use tokio::sync::{Notify, watch};
@@ -28,6 +28,7 @@ pub struct ChainIndex {
 
 pub(crate) struct IndexState {
     totals: ChainTotals,
+    last_append_time: Instant,
     pub ledger: BeaconLedger,
     pub view: View,
     pub leader: Option<ValidatorIndex>,
@@ -50,6 +51,7 @@ impl ChainIndex {
         let committed_height = watch::Sender::new(totals.get_height());
         let state = IndexState {
             totals,
+            last_append_time: Instant::now(),
             ledger,
             view: View::default(),
             leader: None,
@@ -75,6 +77,7 @@ impl ChainIndex {
         let mut state = self.state.write();
         state.totals.append_block(block);
         state.ledger.append_block(block);
+        state.last_append_time = Instant::now();
         drop(state);
         self.committed_height.send_replace(block.get_height());
     }
@@ -133,6 +136,11 @@ impl ChainIndex {
 
     pub fn get_committed_height(&self) -> Height {
         self.read_state().get_committed_height()
+    }
+
+    /// The time since this node has learned of a commit. Even an idle network commits about once per second.
+    pub(crate) fn get_commit_age(&self) -> Duration {
+        self.read_state().last_append_time.elapsed()
     }
 
     pub fn get_record_count(&self) -> u64 {

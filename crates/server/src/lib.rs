@@ -10,6 +10,7 @@ mod key_order;
 mod label_table;
 mod loaded_batch;
 mod openapi;
+mod progress;
 mod query;
 mod read_trace;
 mod reader;

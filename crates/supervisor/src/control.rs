@@ -164,7 +164,12 @@ async fn get_descriptor(
     // The file follows the plan later, and not at all on a full disk.
     let get_url =
         |index| supervisor.addresses.get_node_url(Role::Gateway.to_identity(index), &state.plan.lasting);
-    descriptor.gateways.iter_mut().for_each(|gateway| gateway.url = get_url(gateway.index));
+    for gateway in &mut descriptor.gateways {
+        let stored_url = std::mem::replace(&mut gateway.url, get_url(gateway.index));
+        if let Some(url) = descriptor.gateway_urls.iter_mut().find(|url| **url == stored_url) {
+            url.clone_from(&gateway.url);
+        }
+    }
     descriptor.gateway_url = get_url(0);
     let translate_addresses = || {
         let host = headers.get(header::HOST).context("the request has no Host")?.to_str()?;

@@ -11,7 +11,7 @@ internal sealed record Request(HttpMethod Method, string Path, byte[]? Body = nu
 internal sealed class Endpoint : IDisposable
 {
     private readonly (string Name, string? Value)[] headers;
-    private volatile HttpMessageInvoker connectionPool = CreateConnectionPool();
+    private readonly ConnectionPool connectionPool = new();
 
     public Endpoint(string url, string? token, string? instanceId, string? clientName = null)
     {
@@ -39,28 +39,22 @@ internal sealed class Endpoint : IDisposable
 
     public void Dispose() => connectionPool.Dispose();
 
-    public Task<T> RequestJsonAsync<T>(Request request, TimeSpan timeout, CancellationToken cancellationToken) =>
+    public async Task<T> RequestJsonAsync<T>(Request request, TimeSpan timeout, CancellationToken cancellationToken) =>
+        (await RequestWithHeadersAsync<T>(request, timeout, cancellationToken).ConfigureAwait(false)).Body;
+
+    public Task<(T Body, HttpResponseMessage Response)> RequestWithHeadersAsync<T>(Request request, TimeSpan timeout, CancellationToken cancellationToken) =>
         SendRequestAsync(request, timeout, async (response, attemptToken) =>
         {
             using (response)
             {
                 var body = await ReadBodyAsync(response, mustBeJson: true, attemptToken).ConfigureAwait(false);
-                return Json.Parse<T>(body, $"{request.Method} {Url}{request.Path}");
+                return (Json.Parse<T>(body, $"{request.Method} {Url}{request.Path}"), response);
             }
         }, cancellationToken);
 
     /// <summary><paramref name="timeout"/> applies until the headers have arrived.</summary>
     public Task<HttpResponseMessage> OpenStreamAsync(string path, TimeSpan timeout, CancellationToken cancellationToken) =>
         SendRequestAsync(new(HttpMethod.Get, path), timeout, (response, _) => Task.FromResult(response), cancellationToken);
-
-    private static HttpMessageInvoker CreateConnectionPool() => new(new SocketsHttpHandler
-    {
-        AllowAutoRedirect = false,
-        UseProxy = false,
-        UseCookies = false,
-        MaxResponseDrainSize = 0,
-        RequestHeaderEncodingSelector = (_, _) => Encoding.UTF8,
-    });
 
     private async Task<T> SendRequestAsync<T>(
         Request request, TimeSpan timeout, Func<HttpResponseMessage, CancellationToken, Task<T>> readResponse, CancellationToken cancellationToken)
@@ -74,9 +68,10 @@ internal sealed class Endpoint : IDisposable
         }
         using var attempt = CancellationTokenSource.CreateLinkedTokenSource(cancellationToken);
         attempt.CancelAfter(timeout);
+        var (generation, isTimeout) = (connectionPool.AcquireGeneration(), false);
         try
         {
-            var response = await connectionPool.SendAsync(message, attempt.Token).ConfigureAwait(false);
+            var response = await generation.Invoker.SendAsync(message, attempt.Token).ConfigureAwait(false);
             return response.IsSuccessStatusCode
                 ? await readResponse(response, attempt.Token).ConfigureAwait(false)
                 : throw await ReadProblemAsync(response, attempt.Token).ConfigureAwait(false);
@@ -84,14 +79,13 @@ internal sealed class Endpoint : IDisposable
         catch (Exception error) when (error is HttpRequestException or IOException or OperationCanceledException)
         {
             cancellationToken.ThrowIfCancellationRequested();
-            var isTimeout = attempt.IsCancellationRequested;
-            if (isTimeout)
-            {
-                // The other idle connections may be dead too. Concurrent requests still use the old pool, whose connections expire.
-                connectionPool = CreateConnectionPool();
-            }
+            isTimeout = attempt.IsCancellationRequested;
             var cause = isTimeout ? $"timed out after {timeout.TotalSeconds:0.###} s" : error.GetBaseException().Message;
             throw new ConnectionException($"{request.Method} {Url}{request.Path} got no response: {cause}", error) { WasSent = content.WasSent, IsTimeout = isTimeout };
+        }
+        finally
+        {
+            connectionPool.ReleaseGeneration(generation, isTimeout);
         }
     }
 
@@ -110,9 +104,15 @@ internal sealed class Endpoint : IDisposable
         {
             // Only the body of a 422 tells whether the key's write is saved.
             var body = await ReadBodyAsync(response, response.StatusCode == HttpStatusCode.UnprocessableEntity, cancellationToken).ConfigureAwait(false);
-            var problem = Json.ParseOrDefault<Problem>(body) ?? new($"{response.ReasonPhrase} {response.Headers.Location}".Trim());
+            var (status, problem) = ((int)response.StatusCode, Json.ParseOrDefault<Problem>(body));
+            if (status == 503 && problem is null)
+            {
+                // Only the gateway's own 503 proves that it has not admitted a write.
+                (status, problem) = (502, new($"a proxy answered 503 {response.ReasonPhrase}"));
+            }
+            problem ??= new($"{response.ReasonPhrase} {response.Headers.Location}".Trim());
             var retryAfter = response.Headers.RetryAfter;
-            return new((int)response.StatusCode, problem.Detail, problem.Code, problem.Receipt)
+            return new(status, problem.Detail, problem.Code, problem.Receipt)
             {
                 FirstPosition = problem.FirstPosition,
                 RetryAfter = retryAfter?.Delta ?? (retryAfter?.Date - DateTimeOffset.UtcNow) ?? TimeSpan.Zero,

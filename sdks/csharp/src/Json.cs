@@ -1,5 +1,7 @@
+using System.Globalization;
+using System.Numerics;
+using System.Runtime.CompilerServices;
 using System.Text;
-using System.Text.Encodings.Web;
 using System.Text.Json;
 using System.Text.Json.Serialization;
 
@@ -13,19 +15,23 @@ internal static class Json
     // A record's data has up to 100 levels, and the serializer's default is 64.
     private const int MaxDepth = 128;
 
-    /// <summary>The default for a record's data.</summary>
-    public static readonly JsonSerializerOptions DataOptions = new(JsonSerializerOptions.Web) { MaxDepth = MaxDepth };
+    private static readonly JsonSerializerOptions DefaultDataOptions = new(JsonSerializerOptions.Web) { MaxDepth = MaxDepth };
+    private static readonly ConditionalWeakTable<JsonSerializerOptions, JsonSerializerOptions> ExactDataOptions = [];
 
     public static readonly JsonSerializerOptions Options = new()
     {
         PropertyNamingPolicy = JsonNamingPolicy.SnakeCaseLower,
         DefaultIgnoreCondition = JsonIgnoreCondition.WhenWritingNull,
-        Encoder = JavaScriptEncoder.UnsafeRelaxedJsonEscaping,
+        Encoder = StrictEncoder.Instance,
         RespectNullableAnnotations = true,
         RespectRequiredConstructorParameters = true,
         MaxDepth = MaxDepth,
         Converters = { new JsonStringEnumConverter(JsonNamingPolicy.SnakeCaseLower) },
     };
+
+    /// <summary>Extends the caller's options, so that they change no string or integer of a record's data.</summary>
+    public static JsonSerializerOptions GetDataOptions(JsonSerializerOptions? options) => ExactDataOptions.GetValue(
+        options ?? DefaultDataOptions, original => new(original) { Encoder = StrictEncoder.Instance, Converters = { new BigIntegerConverter() } });
 
     public static byte[] Encode<T>(T value) => JsonSerializer.SerializeToUtf8Bytes(value, Options);
 
@@ -53,5 +59,17 @@ internal static class Json
         {
             return default;
         }
+    }
+
+    /// <summary>The serializer would save the properties of a <see cref="BigInteger"/> instead of its value.</summary>
+    private sealed class BigIntegerConverter : JsonConverter<BigInteger>
+    {
+        public override BigInteger Read(ref Utf8JsonReader reader, Type typeToConvert, JsonSerializerOptions options) =>
+            BigInteger.TryParse(JsonElement.ParseValue(ref reader).GetRawText(), CultureInfo.InvariantCulture, out var value)
+                ? value
+                : throw new JsonException("the value is not an integer");
+
+        public override void Write(Utf8JsonWriter writer, BigInteger value, JsonSerializerOptions options) =>
+            writer.WriteRawValue(value.ToString(CultureInfo.InvariantCulture));
     }
 }

@@ -7,11 +7,12 @@ namespace Wildgate;
 public sealed record LogRecord
 {
     /// <summary><paramref name="options"/> encodes <paramref name="data"/>. The default is <see cref="JsonSerializerOptions.Web"/>.</summary>
+    /// <exception cref="ArgumentException">A string in <paramref name="data"/> has an unpaired surrogate.</exception>
     public LogRecord(string kind, object? data, string? key = null, JsonSerializerOptions? options = null)
     {
         Kind = kind;
         Key = key;
-        Data = JsonSerializer.SerializeToElement(data, options ?? Json.DataOptions);
+        Data = JsonSerializer.SerializeToElement(data, Json.GetDataOptions(options));
     }
 
     public string Kind { get; init; }
@@ -29,7 +30,7 @@ public sealed record SavedRecord(long Position, long Height, string Kind, JsonEl
     /// <summary>Decodes <see cref="Data"/>, by default with <see cref="JsonSerializerOptions.Web"/>.</summary>
     /// <exception cref="JsonException">The data is null, or does not match <typeparamref name="T"/>.</exception>
     public T ParseData<T>(JsonSerializerOptions? options = null) =>
-        Data.Deserialize<T>(options ?? Json.DataOptions)
+        Data.Deserialize<T>(Json.GetDataOptions(options))
         ?? throw new JsonException($"the data at position {Position} is null; expected {typeof(T).Name}");
 }
 
@@ -76,13 +77,14 @@ public sealed record DrawRequest : DrawParameters
 
     [System.Diagnostics.CodeAnalysis.SetsRequiredMembers]
     public DrawRequest(string id, long round, DrawParameters parameters)
-        : base(parameters) => (Id, Round) = (id, round);
+        : base(parameters) => (Id, Round) = (id, checked((ulong)round));
 
     [JsonPropertyOrder(-1)]
     public required string Id { get; init; }
 
+    /// <summary>A writer may name any unsigned round, even one that is never due.</summary>
     [JsonPropertyOrder(-1)]
-    public required long Round { get; init; }
+    public required ulong Round { get; init; }
 }
 
 public enum DrawStatus
@@ -93,6 +95,6 @@ public enum DrawStatus
 
 /// <summary>A draw, whose outcome is null while it is pending.</summary>
 public sealed record Draw(
-    long Position, DrawStatus Status, long Round, IReadOnlyList<long>? Outcome, long? BeaconHeight, bool Late, bool Forced, bool LateUnproven = false);
+    long Position, DrawStatus Status, ulong Round, IReadOnlyList<long>? Outcome, long? BeaconHeight, bool Late, bool Forced, bool LateUnproven = false);
 
 public sealed record ReadyDraw(long Position, long Round, IReadOnlyList<long> Outcome, long BeaconHeight, bool Late, bool Forced, bool LateUnproven);

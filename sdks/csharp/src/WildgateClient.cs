@@ -75,9 +75,7 @@ public sealed class WildgateClient : IDisposable
         while (true)
         {
             var path = $"/v1/records/stream?from={position}{query}";
-            var (source, response) = await gateways.RepeatReadAsync(
-                async (endpoint, attemptTimeout) => (endpoint, await endpoint.OpenStreamAsync(path, attemptTimeout, cancellationToken).ConfigureAwait(false)),
-                new(timeout), path, cancellationToken).ConfigureAwait(false);
+            var (source, response) = await gateways.OpenStreamAsync(path, new(timeout), cancellationToken).ConfigureAwait(false);
             await foreach (var data in EventStream.ReadEventsAsync(response, next => position = Math.Max(position, next), cancellationToken).ConfigureAwait(false))
             {
                 var record = Json.Parse<SavedRecord>(data, path);
@@ -85,6 +83,7 @@ public sealed class WildgateClient : IDisposable
                 gateways.RecordHeight(source, record.Height);
                 yield return record;
             }
+            gateways.LeaveGateway(source);
             await Task.Delay(Retry.FirstDelay, cancellationToken).ConfigureAwait(false);
         }
     }
@@ -103,7 +102,7 @@ public sealed class WildgateClient : IDisposable
             var draw = await gateways.GetJsonAsync<Draw>(path, new(deadline.Remaining + MaxDrawWait), cancellationToken).ConfigureAwait(false);
             if (draw is { Status: DrawStatus.Ready, Outcome: { } outcome, BeaconHeight: { } beaconHeight })
             {
-                return new(draw.Position, draw.Round, outcome, beaconHeight, draw.Late, draw.Forced, draw.LateUnproven);
+                return new(draw.Position, (long)draw.Round, outcome, beaconHeight, draw.Late, draw.Forced, draw.LateUnproven);
             }
             if (deadline.HasPassed)
             {
@@ -128,10 +127,15 @@ public sealed class WildgateClient : IDisposable
 
     private static string FormatFilter(RecordFilter filter)
     {
-        static string FormatParameter(string name, string? value) => value is null ? "" : $"&{name}={Uri.EscapeDataString(value)}";
+        static string FormatParameter(string name, string? value)
+        {
+            StrictEncoder.CheckSurrogates(value);
+            return value is null ? "" : $"&{name}={Uri.EscapeDataString(value)}";
+        }
 
+        var query = FormatParameter("key", filter.Key) + FormatParameter("kind", filter.Kind) + FormatParameter("key_prefix", filter.KeyPrefix);
         WildgateTest.NoteKey(filter.Key ?? filter.KeyPrefix);
-        return FormatParameter("key", filter.Key) + FormatParameter("kind", filter.Kind) + FormatParameter("key_prefix", filter.KeyPrefix);
+        return query;
     }
 
     private IAsyncEnumerable<TItem> ReadPagesAsync<TPage, TItem>(

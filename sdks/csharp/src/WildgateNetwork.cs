@@ -187,7 +187,7 @@ public sealed class WildgateNetwork : IAsyncDisposable
     private static async Task<NetworkDescriptor> FollowMajorityAsync(NetworkDescriptor descriptor, CancellationToken cancellationToken)
     {
         var current = descriptor.Machines.Count > 1 ? await new ControlClient(descriptor).SelectMajorityAsync(cancellationToken).ConfigureAwait(false) : descriptor;
-        return descriptor with { GatewayUrl = current.GatewayUrl, ControlUrl = current.ControlUrl };
+        return descriptor with { GatewayUrl = current.GatewayUrl, GatewayUrls = current.GatewayUrls, ControlUrl = current.ControlUrl };
     }
 
     private async Task<IReadOnlyList<Finding>> SelectFindingsAsync(Func<FindingList, IReadOnlyList<Finding>> select, string? key, CancellationToken cancellationToken)

@@ -22,6 +22,9 @@ internal sealed partial class Writer(GatewayPool gateways, TimeSpan timeout)
     // When the first such attempt of each of those keys started.
     private readonly ConcurrentDictionary<string, long> unresolvedTimestamps = new();
 
+    // The hash of the body of those attempts; null if they differ.
+    private readonly ConcurrentDictionary<string, string?> unresolvedHashes = new();
+
     // By the key of each incomplete `SubmitBatchesAsync`: its first start, and how many of its records are confirmed.
     private readonly ConcurrentDictionary<string, (long, long)> incompleteLoads = new();
 
@@ -142,7 +145,9 @@ internal sealed partial class Writer(GatewayPool gateways, TimeSpan timeout)
         try
         {
             var page = await gateways.GetJsonAsync<RecordPage>($"/v1/records?from={position}&limit=1", call.Deadline, cancellationToken).ConfigureAwait(false);
-            return page.Records is [var record, ..] ? record.Draw?.Round : throw new WildgateException($"the gateway returned no record at position {position}");
+            var draw = page.Records is [var record, ..] ? record.Draw : throw new WildgateException($"the gateway returned no record at position {position}");
+            // No call of this SDK has saved a larger round.
+            return draw is { Round: <= long.MaxValue } ? (long)draw.Round : null;
         }
         catch (Exception error) when (error is TimeoutException or WildgateException)
         {
@@ -170,8 +175,7 @@ internal sealed partial class Writer(GatewayPool gateways, TimeSpan timeout)
                 {
                     throw new WildgateException($"the response is {receipt}; expected a receipt with RecordCount = {records.Count}");
                 }
-                unresolvedRounds.TryRemove(key, out _);
-                unresolvedTimestamps.TryRemove(key, out _);
+                ResolveKey(key);
                 gateways.RecordHeight(endpoint, receipt.Height);
                 return receipt;
             }
@@ -179,6 +183,14 @@ internal sealed partial class Writer(GatewayPool gateways, TimeSpan timeout)
             {
                 (unresolvedRounds[key], isResend) = (drawRound, true);
                 unresolvedTimestamps.TryAdd(key, startTimestamp);
+                var bodyHash = HashBytes(body);
+                unresolvedHashes.AddOrUpdate(key, bodyHash, (_, previous) => previous == bodyHash ? bodyHash : null);
+                throw;
+            }
+            // No gateway can have admitted an attempt with this invalid body.
+            catch (ApiException error) when (error.Code is null && IsContentRefused(error) && unresolvedHashes.GetValueOrDefault(key) == HashBytes(body))
+            {
+                ResolveKey(key);
                 throw;
             }
         }
@@ -198,6 +210,15 @@ internal sealed partial class Writer(GatewayPool gateways, TimeSpan timeout)
         }
     }
 
+    private void ResolveKey(string key)
+    {
+        unresolvedRounds.TryRemove(key, out _);
+        unresolvedTimestamps.TryRemove(key, out _);
+        unresolvedHashes.TryRemove(key, out _);
+    }
+
+    private static string HashBytes(byte[] bytes) => Convert.ToHexStringLower(SHA256.HashData(bytes));
+
     private Call StartCall(IdempotencyKey key, bool isResend, string? operation) =>
         new(key, new(timeout), isResend || unresolvedRounds.ContainsKey(key.Text) ? null : gateways.SeenHeight, Endpoint.CheckHeaderValue("Operation", operation));
 
@@ -208,12 +229,13 @@ internal sealed partial class Writer(GatewayPool gateways, TimeSpan timeout)
     private static string DeriveRequestKey(string key, long index) =>
         Encoding.UTF8.GetByteCount($"{key}#{index}") <= MaxKeyBytes
             ? $"{key}#{index}"
-            : $"{Convert.ToHexStringLower(SHA256.HashData(Encoding.UTF8.GetBytes(key)))}#{index}";
+            : $"{HashBytes(Encoding.UTF8.GetBytes(key))}#{index}";
 
     private static byte[] EncodeRecord(LogRecord record)
     {
+        var encoded = Json.Encode(record);
         WildgateTest.NoteKey(record.Key);
-        return Json.Encode(record);
+        return encoded;
     }
 
     private static IEnumerable<List<byte[]>> SplitBatches(IEnumerable<LogRecord> records)

@@ -1,3 +1,5 @@
+using System.Net.NetworkInformation;
+using System.Numerics;
 using System.Text.Json;
 using Wildgate;
 using static Assert;
@@ -143,6 +145,67 @@ internal static class NetworkTests
         CheckContains("repeated_draw_id", outputs[0]);
         CheckContains("seed", outputs[1]);
         CheckEqual(false, outputs[1].Contains("repeated_draw_id"));
+    }
+
+    public static async Task NetworkOutlivesAGarbageCollection()
+    {
+        static async Task<(WildgateClient, NetworkDescriptor)> StartNetworkAsync()
+        {
+            var network = await WildgateNetwork.StartAsync(Options);
+            return (network.Client, await network.ReadDescriptorAsync());
+        }
+
+        var (client, descriptor) = await StartNetworkAsync();
+        for (var index = 0; index < 20; index++)
+        {
+            CheckEqual(index, (await client.SubmitRecordsAsync([Bet])).FirstPosition);
+            GC.Collect();
+            GC.WaitForPendingFinalizers();
+        }
+        CheckEqual(true, Directory.Exists(descriptor.DataDir));
+    }
+
+    public static async Task RecordsAreSavedUnchangedOrRefused()
+    {
+        await using var network = await WildgateNetwork.StartAsync(Options);
+        var (client, emoji, integer) = (network.Client, "ana\U0001F600", BigInteger.Pow(-7, 99));
+        var truncated = emoji[..4];
+        Func<Task>[] calls =
+        [
+            () => client.SubmitRecordsAsync([new(truncated, 1)]),
+            () => client.SubmitRecordsAsync([new("bet", 1, truncated)]),
+            () => client.SubmitRecordsAsync([new("bet", new[] { truncated })]),
+            () => client.SubmitRecordsAsync([new("bet", new Dictionary<string, int> { [truncated] = 1 }, options: JsonSerializerOptions.Default)]),
+            () => client.SubmitDrawAsync(Bet, truncated, Die),
+            async () => await client.ReadRecordsAsync(new() { KeyPrefix = truncated }).CountAsync(),
+        ];
+        foreach (var call in calls)
+        {
+            await CheckThrowsAsync<ArgumentException>(call, "unpaired surrogate U+D83D");
+        }
+        await client.SubmitRecordsAsync([new("bet", new Dictionary<string, BigInteger> { [emoji] = integer }, emoji)]);
+        var record = await client.ReadRecordsAsync().SingleAsync();
+        CheckEqual((emoji, integer), (record.Key, record.ParseData<Dictionary<string, BigInteger>>()[emoji]));
+    }
+
+    public static async Task TimeoutClosesTheIdleConnections()
+    {
+        await using var network = await WildgateNetwork.StartAsync(Options);
+        var port = new Uri((await network.ReadDescriptorAsync()).GatewayUrl).Port;
+        HashSet<int> ListClientPorts() => [.. IPGlobalProperties.GetIPGlobalProperties().GetActiveTcpConnections()
+            .Where(connection => connection.State == TcpState.Established && connection.RemoteEndPoint.Port == port)
+            .Select(connection => connection.LocalEndPoint.Port)];
+
+        // The writes of a network without a quorum are in flight together.
+        Task[] writes;
+        await using (await network.InjectFaultAsync(new(FaultType.Pause) { Validators = ValidatorSelector.All }))
+        {
+            writes = [.. Enumerable.Range(0, 100).Select(_ => network.Client.SubmitRecordsAsync([Bet]))];
+        }
+        await Task.WhenAll(writes);
+        await network.StartFaultAsync(new(FaultType.LoseResponse) { Mode = "hang", Count = 1 });
+        await network.Client.SubmitRecordsAsync([Bet]);
+        CheckEqual(0, ListClientPorts().Count / 20);
     }
 
     /// <summary>Needs a network in WILDGATE_DATA_DIR with two gateways, whose first machine has stopped.</summary>

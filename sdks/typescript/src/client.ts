@@ -225,12 +225,13 @@ export class Client {
   ): AsyncGenerator<SavedRecord, never> {
     for (;;) {
       const path = `/v1/records/stream?from=${fromPosition}${formatFilter(filter)}`;
-      const { endpoint, response } = await this.#gateways.retryRead(
+      const { endpoint, response } = await this.#gateways.retryRequest(
         async (endpoint, timeoutMs) => ({
           endpoint,
-          response: await endpoint.sendRequest(path, timeoutMs, { signal }),
+          response: await this.#gateways.sendRead(endpoint, path, timeoutMs, { signal }),
         }),
         new Deadline(this.timeoutMs),
+        "GET",
         path,
         signal,
       );
@@ -247,6 +248,7 @@ export class Client {
         }
       }
       signal?.throwIfAborted();
+      this.#gateways.leaveGateway(endpoint);
       await sleep(FIRST_RETRY_DELAY_MS);
     }
   }

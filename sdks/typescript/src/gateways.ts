@@ -1,18 +1,26 @@
 /** Requests to whichever of a network's gateways answers. */
 
+import type { IncomingMessage } from "node:http";
+
 import { ApiError, ConnectionError } from "./errors.js";
-import type { Endpoint } from "./http.js";
+import type { Endpoint, RequestOptions } from "./http.js";
 import type { Status } from "./model.js";
 import { type Deadline, isAttemptTimeout, retryRequest } from "./retry.js";
 
 /** A 429 is absent, because all gateways share one queue for keyed writes. */
 const FAILOVER_STATUSES = new Set([502, 503, 504]);
+/** Another server may have taken a gateway's address, so these are final only if all gateways answer so. */
+const ACCESS_STATUSES = new Set([401, 403, 421]);
+/** While its gateway is stalled, a client asks the others for their heights once per interval. */
+const PROBE_INTERVAL_MS = 5000;
+const PROBE_TIMEOUT_MS = 1000;
 
 type SendAttempt<T> = (endpoint: Endpoint, timeoutMs: number) => Promise<T>;
 
-/** Of the failures on all gateways, the highest decides the delay and the timeout of the next attempts. */
+/** Of the failures on all gateways, the highest decides whether, when and with which timeout the attempts repeat. */
 function rankFailure(error: Error): number {
-  return error instanceof ApiError ? error.retryAfterMs : Number(isAttemptTimeout(error));
+  if (!(error instanceof ApiError)) return Number(isAttemptTimeout(error));
+  return ACCESS_STATUSES.has(error.status) ? -1 : Math.max(0, error.retryAfterMs);
 }
 
 /** Uses one gateway until it fails. */
@@ -21,6 +29,9 @@ export class GatewayPool {
   #currentIndex = 0;
   /** The highest height in each gateway's responses. */
   readonly #heights = new Map<Endpoint, number>();
+  /** The highest height that the app has been shown. */
+  #seenHeight = 0;
+  #nextProbeTime = 0;
 
   constructor(endpoints: Endpoint[]) {
     this.#endpoints = [...new Map(endpoints.map((endpoint) => [endpoint.url, endpoint])).values()];
@@ -31,7 +42,7 @@ export class GatewayPool {
   }
 
   getSeenHeight(): number {
-    return Math.max(0, ...this.#heights.values());
+    return this.#seenHeight;
   }
 
   #getHeight(endpoint: Endpoint): number {
@@ -39,7 +50,18 @@ export class GatewayPool {
   }
 
   recordHeight(endpoint: Endpoint, height: number): void {
+    this.#raiseHeight(endpoint, height);
+    if (height > this.#seenHeight) this.#seenHeight = height;
+  }
+
+  #raiseHeight(endpoint: Endpoint, height: number): void {
     if (height > this.#getHeight(endpoint)) this.#heights.set(endpoint, height);
+  }
+
+  /** For a stream of `endpoint` that has ended. */
+  leaveGateway(endpoint: Endpoint): void {
+    if (this.#endpoints[this.#currentIndex] === endpoint)
+      this.#currentIndex = (this.#currentIndex + 1) % this.#endpoints.length;
   }
 
   /** Waits only after `sendAttempt` has failed on every gateway. */
@@ -57,7 +79,9 @@ export class GatewayPool {
         try {
           return await sendAttempt(this.#endpoints[index]!, timeoutMs);
         } catch (error) {
-          const isUnavailable = error instanceof ApiError && FAILOVER_STATUSES.has(error.status);
+          const isUnavailable =
+            error instanceof ApiError &&
+            (FAILOVER_STATUSES.has(error.status) || ACCESS_STATUSES.has(error.status));
           if (signal?.aborted || !(isUnavailable || error instanceof ConnectionError)) throw error;
           errors.push(error);
         }
@@ -70,34 +94,63 @@ export class GatewayPool {
     return retryRequest(sendToEach, deadline, description, signal);
   }
 
-  /** Skips a gateway that lacks a height which another has shown, so that a client reads its own writes. */
-  retryRead<T>(
-    sendAttempt: SendAttempt<T>,
-    deadline: Deadline,
+  async #fetchHeight(endpoint: Endpoint, timeoutMs: number, signal?: AbortSignal): Promise<void> {
+    const fetchStatus = (path: string) => endpoint.requestJson<Status>(path, timeoutMs, { signal });
+    // Unlike `/v1/status`, no request fault selects this route.
+    const status = await fetchStatus("/readyz").catch((error: unknown) => {
+      if (!(error instanceof ApiError && error.status === 503)) throw error;
+      // A gateway that is not ready may still answer reads.
+      return fetchStatus("/v1/status");
+    });
+    this.#raiseHeight(endpoint, status.committed_height);
+  }
+
+  #checkHeight(endpoint: Endpoint, minHeight: number): void {
+    const height = this.#getHeight(endpoint);
+    if (height < minHeight)
+      throw new ApiError(503, `${endpoint.url} is at height ${height}; expected at least ${minHeight}`);
+  }
+
+  /** Fails if another gateway is ahead. Otherwise the whole network may be stalled, and reads continue. */
+  async #checkStalledGateway(stalled: Endpoint, signal?: AbortSignal): Promise<void> {
+    if (performance.now() < this.#nextProbeTime) return;
+    this.#nextProbeTime = performance.now() + PROBE_INTERVAL_MS;
+    for (const endpoint of this.#endpoints.filter((endpoint) => endpoint !== stalled)) {
+      await this.#fetchHeight(endpoint, PROBE_TIMEOUT_MS, signal).catch(() => signal?.throwIfAborted());
+      this.#checkHeight(stalled, this.#getHeight(endpoint));
+    }
+  }
+
+  /** One attempt. It fails if `endpoint` lacks a height that another has shown, so that no read goes backward. */
+  async sendRead(
+    endpoint: Endpoint,
     path: string,
-    signal?: AbortSignal,
-  ): Promise<T> {
-    const sendIfCurrent: SendAttempt<T> = async (endpoint, timeoutMs) => {
-      const seenHeight = this.getSeenHeight();
-      if (this.#getHeight(endpoint) < seenHeight) {
-        // Unlike `/v1/status`, no request fault selects this route.
-        const status = await endpoint.requestJson<Status>("/readyz", timeoutMs, { signal });
-        this.recordHeight(endpoint, status.committed_height);
-      }
-      const height = this.#getHeight(endpoint);
-      if (height < seenHeight)
-        throw new ApiError(503, `${endpoint.url} is at height ${height}; expected at least ${seenHeight}`);
-      return sendAttempt(endpoint, timeoutMs);
-    };
-    return this.retryRequest(sendIfCurrent, deadline, "GET", path, signal);
+    timeoutMs: number,
+    options: RequestOptions,
+  ): Promise<IncomingMessage> {
+    const minHeight = Math.max(0, ...this.#heights.values());
+    if (this.#getHeight(endpoint) < minHeight) await this.#fetchHeight(endpoint, timeoutMs, options.signal);
+    this.#checkHeight(endpoint, minHeight);
+    const response = await endpoint.sendRequest(path, timeoutMs, options);
+    this.#raiseHeight(endpoint, Number(response.headers["wildgate-height"]));
+    if ("wildgate-stalled" in response.headers) {
+      await this.#checkStalledGateway(endpoint, options.signal).catch((error: unknown) => {
+        response.destroy();
+        throw error;
+      });
+    }
+    return response;
   }
 
   getJson<T>(path: string, deadline: Deadline, headers?: Record<string, string>): Promise<T> {
     const sendAttempt: SendAttempt<T> = async (endpoint, timeoutMs) => {
-      const response = await endpoint.requestJson<T>(path, timeoutMs, { headers });
+      const response = await endpoint.readJson<T>(
+        await this.sendRead(endpoint, path, timeoutMs, { headers }),
+        path,
+      );
       if (path === "/v1/status") this.recordHeight(endpoint, (response as Status).committed_height);
       return response;
     };
-    return this.retryRead(sendAttempt, deadline, path);
+    return this.retryRequest(sendAttempt, deadline, "GET", path);
   }
 }

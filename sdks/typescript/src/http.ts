@@ -33,9 +33,23 @@ export function buildOperationHeader(operation?: string): Record<string, string>
   return operation === undefined ? {} : { "wildgate-operation": checkHeaderValue("operation", operation) };
 }
 
-async function readBody(response: IncomingMessage): Promise<string> {
+function isJson(text: string): boolean {
   try {
-    return await readText(response);
+    JSON.parse(text);
+    return true;
+  } catch {
+    return false;
+  }
+}
+
+async function readBody(response: IncomingMessage, mustBeJson: boolean): Promise<string> {
+  try {
+    const text = await readText(response);
+    // Without these headers, a lost connection is the end of the body.
+    const isFramed = "content-length" in response.headers || "transfer-encoding" in response.headers;
+    if (mustBeJson && !isFramed && /^(\{|$)/.test(text) && !isJson(text))
+      throw new Error("the connection closed before the end of the response");
+    return text;
   } catch (error) {
     throw new ConnectionError(error as Error, true);
   }
@@ -44,7 +58,8 @@ async function readBody(response: IncomingMessage): Promise<string> {
 /** A proxy answers with its own kind of body, and may give `Retry-After` as a date. */
 async function readProblem(response: IncomingMessage): Promise<ApiError> {
   const { statusCode = 0, statusMessage, headers } = response;
-  const text = await readBody(response);
+  // Only the body of a 422 tells whether the key's write is saved.
+  const text = await readBody(response, statusCode === 422);
   let problem: (Partial<ApiError> & { first_position?: number }) | null;
   try {
     problem = parseJson(text) as Partial<ApiError> | null;
@@ -52,7 +67,11 @@ async function readProblem(response: IncomingMessage): Promise<ApiError> {
     problem = null;
   }
   const detail = problem?.detail ?? [statusMessage, headers.location].join(" ").trim();
-  const error = new ApiError(statusCode, detail, problem?.code, problem?.receipt);
+  // Only the gateway's own 503 proves that it has not admitted a write.
+  const error =
+    statusCode === 503 && problem?.detail === undefined
+      ? new ApiError(502, `a proxy answered 503 ${detail}`)
+      : new ApiError(statusCode, detail, problem?.code, problem?.receipt);
   error.firstPosition = problem?.first_position;
   const retryAfter = headers["retry-after"] ?? "";
   const delayMs = /^\d+$/.test(retryAfter) ? Number(retryAfter) * 1000 : Date.parse(retryAfter) - Date.now();
@@ -125,11 +144,15 @@ export class Endpoint {
 
   /** One attempt. */
   async requestJson<T>(path: string, timeoutMs: number, options: RequestOptions = {}): Promise<T> {
-    const text = await readBody(await this.sendRequest(path, timeoutMs, options));
+    return this.readJson(await this.sendRequest(path, timeoutMs, options), path, options.method);
+  }
+
+  async readJson<T>(response: IncomingMessage, path: string, method = "GET"): Promise<T> {
+    const text = await readBody(response, true);
     try {
       return parseJson(text) as T;
     } catch (cause) {
-      const target = `${options.method ?? "GET"} ${this.url}${path}`;
+      const target = `${method} ${this.url}${path}`;
       throw new WildgateError(`${target} returned ${JSON.stringify(text.slice(0, 80))}; expected JSON`, {
         cause,
       });

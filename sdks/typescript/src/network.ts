@@ -59,6 +59,7 @@ function formatArguments(options: NetworkOptions): string[] {
 /** A machine that is cut off does not know that another has adopted the gateway. */
 function copyUrls(descriptor: NetworkDescriptor, majorityDescriptor = descriptor): void {
   descriptor.gateway_url = majorityDescriptor.gateway_url;
+  descriptor.gateway_urls = majorityDescriptor.gateway_urls;
   descriptor.control_url = majorityDescriptor.control_url;
 }
 

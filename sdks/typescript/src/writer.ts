@@ -86,12 +86,13 @@ function* encodeBatches(records: Iterable<LogRecord>): Generator<string[]> {
     yield* splitBatches(records);
     return;
   }
-  const batches: string[][] = [];
+  // Buffers are outside the heap, and `encodeJson` writes no line break.
+  const batches: Buffer[] = [];
   try {
-    for (const batch of splitBatches(records)) batches.push(batch);
+    for (const batch of splitBatches(records)) batches.push(Buffer.from(batch.join("\n")));
   } finally {
     // An encoding error follows the complete batches, as with any other iterable.
-    yield* batches;
+    for (const batch of batches) yield batch.toString().split("\n");
   }
 }
 
@@ -99,11 +100,15 @@ function selectIdempotencyKey(key: string = randomUUID()): string {
   return checkHeaderValue("idempotencyKey", key);
 }
 
+function hashText(text: string): string {
+  return createHash("sha256").update(text).digest("hex");
+}
+
 /** The key of the request that starts at record `index`. A `key` that leaves no space for the suffix is hashed. */
 function deriveRequestKey(key: string, index: number): string {
   const requestKey = `${key}#${index}`;
   if (Buffer.byteLength(requestKey) <= MAX_KEY_BYTES) return requestKey;
-  return `${createHash("sha256").update(key).digest("hex")}#${index}`;
+  return `${hashText(key)}#${index}`;
 }
 
 function checkReceipt(response: Partial<Receipt> | null, recordCount: number): Receipt {
@@ -124,6 +129,11 @@ function isContentRefused(error: unknown): boolean {
   );
 }
 
+/** Whether no gateway can have admitted an attempt with the same body. */
+function isBodyInvalid(error: unknown): boolean {
+  return isContentRefused(error) && !(error as ApiError).code;
+}
+
 /** Whether the gateway refused the records after a lookup of their key. It reads no oversized body. */
 function isKeyChecked(error: unknown): boolean {
   return isContentRefused(error) && !(error as ApiError).detail.startsWith("the request body has ");
@@ -140,7 +150,9 @@ function offsetRecordIndex(error: unknown, offset: number): unknown {
 function createDrawEncoder(record: LogRecord, drawId: string, parameters: DrawParameters) {
   noteKey(record.key);
   const roundMarker = randomUUID();
-  const template = encodeJson({ ...record, draw: { id: drawId, round: roundMarker, ...parameters } });
+  // `parameters` may be the `draw` of a saved record. The order of the fields is part of the record's text.
+  const identity = { id: drawId, round: roundMarker };
+  const template = encodeJson({ ...record, draw: { ...identity, ...parameters, ...identity } });
   return (round: number) => template.replace(`"${roundMarker}"`, String(round));
 }
 
@@ -150,6 +162,8 @@ export class Writer {
   readonly #unresolvedRounds = new Map<string, number | undefined>();
   /** When the first such attempt of each of those keys started. */
   readonly #unresolvedTimes = new Map<string, number>();
+  /** The hash of the body of those attempts; empty if they differ. */
+  readonly #unresolvedHashes = new Map<string, string>();
   /** By the key of each incomplete `submitBatches`: its first start, and how many of its records are confirmed. */
   readonly #incompleteLoads = new Map<string, [number, number]>();
 
@@ -170,6 +184,11 @@ export class Writer {
       "wildgate-call": `age_ms=${Math.floor(deadline.getElapsedMs())}, seen_height=${seenHeight}`,
     });
     return { deadline, buildHeaders };
+  }
+
+  #resolveKey(key: string): void {
+    for (const entries of [this.#unresolvedRounds, this.#unresolvedTimes, this.#unresolvedHashes])
+      entries.delete(key);
   }
 
   async submitRequest(
@@ -198,8 +217,7 @@ export class Writer {
           await endpoint.requestJson(path, timeoutMs, { method: "POST", body, headers }),
           records.length,
         );
-        this.#unresolvedRounds.delete(key);
-        this.#unresolvedTimes.delete(key);
+        this.#resolveKey(key);
         this.#gateways.recordHeight(endpoint, receipt.height);
         return receipt;
       } catch (error) {
@@ -208,7 +226,14 @@ export class Writer {
         if (isTruncated || isOutcomeUnknown(error)) {
           this.#unresolvedRounds.set(key, drawRound);
           this.#unresolvedTimes.set(key, this.#unresolvedTimes.get(key) ?? startTime);
+          const bodyHash = hashText(body);
+          this.#unresolvedHashes.set(
+            key,
+            (this.#unresolvedHashes.get(key) ?? bodyHash) === bodyHash ? bodyHash : "",
+          );
           isUnresolved = true;
+        } else if (isBodyInvalid(error) && this.#unresolvedHashes.get(key) === hashText(body)) {
+          this.#resolveKey(key);
         }
         throw error;
       }

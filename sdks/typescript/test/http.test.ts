@@ -7,7 +7,7 @@ import type { AddressInfo } from "node:net";
 import { text as readText } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 
-import { Client, type LogRecord, UnknownOutcomeError } from "wildgate";
+import { ApiError, Client, type LogRecord, UnknownOutcomeError } from "wildgate";
 
 const BET = { kind: "bet", data: 1 };
 const STATUS = '200 OK\r\n\r\n{"next_draw_round": 3}';
@@ -140,7 +140,7 @@ test("the failure of a draw with a used key is an unknown outcome", async (conte
   for (const responses of [
     [createReuse({ first_position: 5 }), UNAUTHORIZED],
     [createReuse({ first_position: 5 }), '200 OK\r\n\r\n{"records": []}'],
-    ['422 Reused\r\n\r\n{"deta'],
+    ['422 Reused\r\n\r\n{"deta', UNAUTHORIZED],
     [createReuse(), STATUS, UNAUTHORIZED],
   ]) {
     const { client } = await serveResponses(context, [STATUS, ...responses]);
@@ -252,4 +252,12 @@ test("a concurrent receipt keeps the other call unresolved", async (context) => 
   ]);
   const submitBet = () => client.submitRecords([BET], { idempotencyKey: "bet" });
   await assert.rejects(Promise.all([submitBet(), submitBet()]), UnknownOutcomeError);
+});
+
+test("submitInBatches keeps the encoding of an array outside the heap", async (context) => {
+  const { client } = await serveResponses(context, [UNAUTHORIZED]);
+  const bets = Array<LogRecord>(1000).fill({ kind: "bet", data: "x".repeat(100_000) });
+  const call = client.submitInBatches(bets);
+  assert.ok(process.memoryUsage().arrayBuffers >= 100_000_000);
+  await assert.rejects(call, ApiError);
 });

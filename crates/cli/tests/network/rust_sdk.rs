@@ -356,20 +356,23 @@ async fn findings_are_listed_by_key() {
 async fn rust_batcher_timeout_breaks_order_and_retry() {
     let _permit = acquire_permit();
     let network = start_network().await;
-    network
-        .start_fault(&parse_fault(json!({"type": "hold_write", "count": 1, "delay": "5s"})))
-        .await
-        .unwrap();
-    let batcher = Batcher::new(network.get_client().clone().with_retry_timeout(Duration::from_secs(3)));
+    let client = network.get_client();
+    network.start_fault(&parse_fault(json!({"type": "pause", "validators": "all"}))).await.unwrap();
+    let batcher = Batcher::new(client.clone().with_retry_timeout(Duration::from_secs(3)));
     let queue_record =
         async |value: u64| batcher.queue_record(&Record::new("bet", &value).unwrap()).await.unwrap();
-    let mut receipts = vec![queue_record(0).await, queue_record(1).await];
+    let first = queue_record(0).await;
+    queue_record(1).await;
     // Lets the batcher form its first request.
     tokio::time::sleep(Duration::from_millis(300)).await;
-    receipts.push(queue_record(2).await);
-    for (index, receipt) in (0..).zip(receipts) {
-        assert_eq!(receipt.wait_until_saved().await.unwrap().first_position, Position(index));
-    }
+    let last = batcher.submit_record(&Record::new("bet", &2).unwrap()).await;
+    assert!(matches!(last, Err(Error::BatcherClosed)), "{last:?}");
+    let error = first.wait_until_saved().await.unwrap_err();
+    network.heal_faults().await.unwrap();
+    let key = &error.get_unresolved_write().unwrap().idempotency_key;
+    let receipt = client.resend_records(key, error.get_unresolved_records().unwrap()).await.unwrap();
+    assert_eq!((receipt.first_position, receipt.record_count), (Position(0), 2));
+    assert_eq!(client.get_status().await.unwrap().record_count, 2);
     network.stop().await.unwrap();
 }
 

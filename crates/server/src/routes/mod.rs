@@ -12,10 +12,12 @@ mod tests;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::middleware::map_response_with_state;
 use axum::routing::get;
 use utoipa::OpenApi;
 use wildgate_api::timed_out_views::TIMED_OUT_VIEWS_PATH;
 
+use crate::progress::add_progress_headers;
 use crate::reader::ReadState;
 use crate::{ChainIndex, LogSource, ReadLimits, build_drand_router};
 
@@ -37,6 +39,7 @@ pub(crate) struct ReadApi;
 
 /// A gateway merges `POST /v1/records` into this router.
 pub fn build_read_router(index: Arc<ChainIndex>, source: Arc<dyn LogSource>, limits: ReadLimits) -> Router {
+    let progress_layer = map_response_with_state(index.clone(), add_progress_headers);
     let reader = ReadState::new(index, source, limits);
     let drand_router = build_drand_router(reader.index.get_committee().clone(), Arc::new(reader.clone()));
     Router::new()
@@ -54,4 +57,5 @@ pub fn build_read_router(index: Arc<ChainIndex>, source: Arc<dyn LogSource>, lim
         .route(TIMED_OUT_VIEWS_PATH, get(status::list_timed_out_views))
         .with_state(reader)
         .nest("/drand", drand_router)
+        .route_layer(progress_layer)
 }

@@ -18,6 +18,7 @@ use wildgate_payload::write_positioned_record;
 use wildgate_types::{Height, Position};
 
 use crate::loaded_batch::EntryKind;
+use crate::progress::check_progress;
 use crate::query::{QueryParameters, parse_integer};
 use crate::reader::ReadState;
 use crate::scan::{Scan, ScanFormat, ScannedRecord};
@@ -132,6 +133,7 @@ pub(super) async fn stream_records(
     reader.check_retained(position)?;
     let scan = Scan { format: &STREAM_FORMAT, filter: query.parse_filter(), position, limit: usize::MAX };
     let budget = Extension(StreamBudget(reader.budget.as_ref().clone()));
+    let index = reader.index.clone();
     let mut cursor = ScanCursor::new(reader, scan);
     let extension = Extension(cursor.share_position());
     // The connection pulls each chunk, so a slow reader has no growing queue and delays nobody.
@@ -140,11 +142,11 @@ pub(super) async fn stream_records(
         let chunk = cursor.wait_for_events().await;
         Some((chunk.inspect_err(|problem| tracing::debug!(%problem, "a record stream ends")).ok()?, cursor))
     });
-    let chunks = stream::unfold(events.boxed(), async |mut events| {
+    let chunks = stream::unfold((events.boxed(), index), async |(mut events, index)| {
         let chunk = tokio::time::timeout(KEEP_ALIVE_PERIOD, events.next())
             .await
-            .unwrap_or(Some(KEEP_ALIVE_COMMENT))?;
-        Some((Ok::<_, Infallible>(chunk), events))
+            .unwrap_or_else(|_| check_progress(&index).is_ok().then_some(KEEP_ALIVE_COMMENT))?;
+        Some((Ok::<_, Infallible>(chunk), (events, index)))
     });
     Ok((EVENT_STREAM_HEADERS, extension, budget, Body::from_stream(chunks)).into_response())
 }

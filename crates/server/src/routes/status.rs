@@ -9,6 +9,7 @@ use wildgate_http::build_metrics_response;
 use wildgate_node::get_unix_time_ms;
 
 use crate::build_openapi_document;
+use crate::progress::check_progress;
 use crate::reader::ReadState;
 use crate::scheduler::ReadSize;
 
@@ -57,12 +58,14 @@ pub(super) async fn get_genesis(State(reader): State<ReadState>) -> Result<Respo
 
 /// Checks whether the node is ready.
 ///
-/// A 503 says what the node is waiting for.
+/// A 503 says what the node is waiting for. A node that has seen no commit for 40 s is not ready either, although it
+/// still answers reads and queues writes.
 #[utoipa::path(get, path = "/readyz", tag = "node", responses(
     (status = 200, description = "The node is ready", body = Status),
 ))]
 pub(super) async fn get_readiness(State(reader): State<ReadState>) -> Result<Json<Status>, Problem> {
     reader.index.read_readiness().check_ready()?;
+    check_progress(&reader.index)?;
     get_status(State(reader)).await
 }
 

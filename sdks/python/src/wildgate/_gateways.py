@@ -1,6 +1,8 @@
 """Requests to whichever of a network's gateways answers."""
 
+import time
 from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from http import HTTPStatus
 from typing import Any, TypeVar
 
@@ -8,17 +10,24 @@ import urllib3
 
 from wildgate._http import Endpoint
 from wildgate._retry import Deadline, is_attempt_timeout, retry_request
-from wildgate.errors import ApiError
+from wildgate.errors import ApiError, WildgateError
 
 # A 429 is absent, because all gateways share one queue for keyed writes.
 FAILOVER_STATUSES = {502, 503, 504}
+# Another server may have taken a gateway's address, so these are final only if all gateways answer so.
+ACCESS_STATUSES = {401, 403, 421}
+# While its gateway is stalled, a client asks the others for their heights once per interval.
+PROBE_INTERVAL_S = 5.0
+PROBE_TIMEOUT_S = 1.0
 
 Result = TypeVar("Result")
 
 
-def rank_failure(error: Exception) -> tuple[float, bool]:
-    """Of the failures on all gateways, the highest decides the delay and the timeout of the next attempts."""
-    return error.retry_after_s if isinstance(error, ApiError) else 0, is_attempt_timeout(error)
+def rank_failure(error: Exception) -> tuple[bool, float, bool]:
+    """Of the failures on all gateways, the highest decides whether, when and with which timeout the attempts repeat."""
+    if isinstance(error, ApiError):
+        return error.status not in ACCESS_STATUSES, error.retry_after_s, False
+    return True, 0, is_attempt_timeout(error)
 
 
 class GatewayPool:
@@ -29,17 +38,29 @@ class GatewayPool:
         self._current_index = 0
         # The highest height in each gateway's responses.
         self._heights = dict.fromkeys(self._endpoints, 0)
+        # The highest height that the app has been shown.
+        self._seen_height = 0
+        self._next_probe_time = 0.0
 
     def close(self) -> None:
         for endpoint in self._endpoints:
             endpoint.close()
 
     def get_seen_height(self) -> int:
-        return max(self._heights.values())
+        return self._seen_height
 
     def record_height(self, endpoint: Endpoint, height: object) -> None:
-        if isinstance(height, int) and height > self._heights[endpoint]:
-            self._heights[endpoint] = height
+        if isinstance(height, int):
+            self._raise_height(endpoint, height)
+            self._seen_height = max(self._seen_height, height)
+
+    def _raise_height(self, endpoint: Endpoint, height: int) -> None:
+        self._heights[endpoint] = max(self._heights[endpoint], height)
+
+    def leave_gateway(self, endpoint: Endpoint) -> None:
+        """For a stream of `endpoint` that has ended."""
+        if self._endpoints[index := self._current_index] is endpoint:
+            self._current_index = (index + 1) % len(self._endpoints)
 
     def retry_request(
         self, send_attempt: Callable[[Endpoint, float], Result], deadline: Deadline, method: str, path: str
@@ -53,7 +74,7 @@ class GatewayPool:
                 try:
                     return send_attempt(self._endpoints[index], timeout_s)
                 except (ApiError, urllib3.exceptions.HTTPError) as error:
-                    if isinstance(error, ApiError) and error.status not in FAILOVER_STATUSES:
+                    if isinstance(error, ApiError) and error.status not in FAILOVER_STATUSES | ACCESS_STATUSES:
                         raise
                     errors.append(error)
                 index = self._current_index = (index + 1) % len(self._endpoints)
@@ -63,26 +84,62 @@ class GatewayPool:
 
         return retry_request(send_to_each, deadline, f"{method} {self._endpoints[self._current_index].url}{path}")
 
-    def retry_read(self, send_attempt: Callable[[Endpoint, float], Result], deadline: Deadline, path: str) -> Result:
-        """Skips a gateway that lacks a height which another has shown, so that a client reads its own writes."""
+    def _fetch_height(self, endpoint: Endpoint, timeout_s: float) -> None:
+        try:
+            # Unlike `/v1/status`, no request fault selects this route.
+            status = endpoint.request_json("GET", "/readyz", timeout_s)
+        except ApiError as error:
+            if error.status != HTTPStatus.SERVICE_UNAVAILABLE:
+                raise
+            # A gateway that is not ready may still answer reads.
+            status = endpoint.request_json("GET", "/v1/status", timeout_s)
+        self._raise_height(endpoint, status["committed_height"])
 
-        def send_if_current(endpoint: Endpoint, timeout_s: float) -> Result:
-            seen_height = self.get_seen_height()
-            if self._heights[endpoint] < seen_height:
-                # Unlike `/v1/status`, no request fault selects this route.
-                self.record_height(endpoint, endpoint.request_json("GET", "/readyz", timeout_s)["committed_height"])
-            if (height := self._heights[endpoint]) < seen_height:
-                detail = f"{endpoint.url} is at {height=}; expected at least {seen_height}"
-                raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE.value, detail)
-            return send_attempt(endpoint, timeout_s)
+    def _check_height(self, endpoint: Endpoint, min_height: int) -> None:
+        if (height := self._heights[endpoint]) < min_height:
+            detail = f"{endpoint.url} is at {height=}; expected at least {min_height}"
+            raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE.value, detail)
 
-        return self.retry_request(send_if_current, deadline, "GET", path)
+    def _check_stalled_gateway(self, stalled: Endpoint) -> None:
+        """Fails if another gateway is ahead. Otherwise the whole network may be stalled, and reads continue."""
+        if time.monotonic() < self._next_probe_time:
+            return
+        self._next_probe_time = time.monotonic() + PROBE_INTERVAL_S
+        for endpoint in self._endpoints:
+            if endpoint is not stalled:
+                with suppress(WildgateError, urllib3.exceptions.HTTPError):
+                    self._fetch_height(endpoint, PROBE_TIMEOUT_S)
+                self._check_height(stalled, self._heights[endpoint])
+
+    def send_read(
+        self,
+        endpoint: Endpoint,
+        path: str,
+        timeout_s: float,
+        headers: Mapping[str, str] | None = None,
+        is_stream: bool = False,
+    ) -> urllib3.BaseHTTPResponse:
+        """One attempt. It fails if `endpoint` lacks a height that another has shown, so that no read goes backward."""
+        min_height = max(self._heights.values())
+        if self._heights[endpoint] < min_height:
+            self._fetch_height(endpoint, timeout_s)
+        self._check_height(endpoint, min_height)
+        response = endpoint.send_request("GET", path, timeout_s, headers=headers, is_stream=is_stream)
+        with suppress(KeyError, ValueError):
+            self._raise_height(endpoint, int(response.headers["Wildgate-Height"]))
+        if "Wildgate-Stalled" in response.headers:
+            try:
+                self._check_stalled_gateway(endpoint)
+            except ApiError:
+                response.close()
+                raise
+        return response
 
     def get_json(self, path: str, deadline: Deadline, headers: Mapping[str, str] | None = None) -> Any:
         def send_attempt(endpoint: Endpoint, timeout_s: float) -> Any:
-            response = endpoint.request_json("GET", path, timeout_s, headers=headers)
+            response = endpoint.read_json(self.send_read(endpoint, path, timeout_s, headers), "GET", path)
             if path == "/v1/status":
                 self.record_height(endpoint, response.get("committed_height"))
             return response
 
-        return self.retry_read(send_attempt, deadline, path)
+        return self.retry_request(send_attempt, deadline, "GET", path)

@@ -45,6 +45,9 @@ def read_problem(response: urllib3.BaseHTTPResponse) -> ApiError:
     if response.status == HTTPStatus.UNPROCESSABLE_ENTITY:
         check_truncation(response)
     error = ApiError(response.status, " ".join(filter(None, [response.reason, response.headers.get("Location")])))
+    if response.status == HTTPStatus.SERVICE_UNAVAILABLE:
+        # Only the gateway's own 503 proves that it has not admitted a write.
+        error = ApiError(HTTPStatus.BAD_GATEWAY.value, f"a proxy answered 503 {error.detail}")
     with suppress(ValueError, KeyError, TypeError):
         problem = parse_json(response.data)
         error = ApiError(response.status, problem["detail"], problem.get("code"), problem.get("receipt"))
@@ -117,7 +120,9 @@ class Endpoint:
         headers: Mapping[str, str] | None = None,
     ) -> Any:
         """One attempt."""
-        response = self.send_request(method, path, timeout_s, body, headers)
+        return self.read_json(self.send_request(method, path, timeout_s, body, headers), method, path)
+
+    def read_json(self, response: urllib3.BaseHTTPResponse, method: str, path: str) -> Any:
         check_truncation(response)
         text = response.data
         try:

@@ -94,6 +94,11 @@ def is_content_refused(error: Exception) -> bool:
     )
 
 
+def is_body_invalid(error: BaseException) -> bool:
+    """Whether no gateway can have admitted an attempt with the same body."""
+    return isinstance(error, ApiError) and error.code is None and is_content_refused(error)
+
+
 def is_key_checked(error: Exception) -> bool:
     """Whether the gateway refused the records after a lookup of their key. It reads no oversized body."""
     return is_content_refused(error) and not str(cast(ApiError, error).detail).startswith("the request body has ")
@@ -115,12 +120,18 @@ class Writer:
         self._unresolved_rounds: dict[str, int | None] = {}
         # When the first such attempt of each of those keys started.
         self._unresolved_times: dict[str, float] = {}
+        # The hash of the body of those attempts; `None` if they differ.
+        self._unresolved_hashes: dict[str, bytes | None] = {}
         # By the key of each incomplete `submit_batches`: its first start, and how many of its records are confirmed.
         self._incomplete_loads: dict[str, tuple[float, int]] = {}
 
     def start_call(self, key: str | None, timeout_s: float, is_resend: bool, operation: str | None = None) -> Call:
         seen_height = None if is_resend or key in self._unresolved_rounds else self._gateways.get_seen_height()
         return Call(Deadline(timeout_s), seen_height, build_operation_header(operation))
+
+    def _resolve_key(self, key: str) -> None:
+        for entries in (self._unresolved_rounds, self._unresolved_times, self._unresolved_hashes):
+            entries.pop(key, None)
 
     def submit_request(
         self,
@@ -153,9 +164,13 @@ class Writer:
                 if is_outcome_unknown(error):
                     self._unresolved_rounds[key], is_resend = draw_round, True
                     self._unresolved_times.setdefault(key, start_time)
+                    body_hash = hashlib.sha256(body).digest()
+                    if self._unresolved_hashes.setdefault(key, body_hash) != body_hash:
+                        self._unresolved_hashes[key] = None
+                elif is_body_invalid(error) and self._unresolved_hashes.get(key) == hashlib.sha256(body).digest():
+                    self._resolve_key(key)
                 raise
-            self._unresolved_rounds.pop(key, None)
-            self._unresolved_times.pop(key, None)
+            self._resolve_key(key)
             self._gateways.record_height(endpoint, receipt["height"])
             return receipt
 
@@ -219,7 +234,9 @@ class Writer:
                 draw_round = earlier_round or self._gateways.get_json("/v1/status", deadline)["next_draw_round"]
             if on_round and not earlier_round:
                 on_round(draw_round)
-            encoded = encode_json({**record, "draw": {"id": draw_id, "round": draw_round, **parameters}})
+            # `parameters` may be the `draw` of a saved record. The order of the fields is part of the record's text.
+            identity = {"id": draw_id, "round": draw_round}
+            encoded = encode_json({**record, "draw": {**identity, **parameters, **identity}})
             try:
                 receipt = self.submit_request([encoded], request_key, call, earlier_round is not None, draw_round)
                 return receipt["first_position"]

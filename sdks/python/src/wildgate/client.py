@@ -46,8 +46,10 @@ def format_path(route: str, **parameters: object) -> str:
     return f"{route}?{urlencode({name.rstrip('_'): value for name, value in parameters.items() if value is not None})}"
 
 
-def open_stream(path: str, endpoint: Endpoint, timeout_s: float) -> tuple[Endpoint, urllib3.BaseHTTPResponse]:
-    response = cast(urllib3.HTTPResponse, endpoint.send_request("GET", path, timeout_s, is_stream=True))
+def open_stream(
+    gateways: GatewayPool, path: str, endpoint: Endpoint, timeout_s: float
+) -> tuple[Endpoint, urllib3.BaseHTTPResponse]:
+    response = cast(urllib3.HTTPResponse, gateways.send_read(endpoint, path, timeout_s, is_stream=True))
     response.auto_close = False
     if response.connection and response.connection.sock:
         response.connection.sock.settimeout(STREAM_IDLE_TIMEOUT_S)
@@ -213,7 +215,8 @@ class Client:
         note_key(key or key_prefix)
         while True:
             path = format_path("/v1/records/stream", from_=from_position, key=key, kind=kind, key_prefix=key_prefix)
-            endpoint, response = self._gateways.retry_read(partial(open_stream, path), Deadline(self.timeout_s), path)
+            send_attempt = partial(open_stream, self._gateways, path)
+            endpoint, response = self._gateways.retry_request(send_attempt, Deadline(self.timeout_s), "GET", path)
             # A stream may end inside a character.
             with closing(response), suppress(urllib3.exceptions.HTTPError, UnicodeDecodeError):
                 for event in read_event_data(cast(BinaryIO, response)):
@@ -224,6 +227,7 @@ class Client:
                     from_position = record["position"] + 1
                     self._gateways.record_height(endpoint, record.get("height"))
                     yield record
+            self._gateways.leave_gateway(endpoint)
             time.sleep(FIRST_RETRY_DELAY_S)
 
     def get_draw(self, position: int) -> Draw:

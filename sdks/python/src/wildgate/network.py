@@ -57,7 +57,8 @@ def has_enclosing_network() -> bool:
 def follow_majority(descriptor: NetworkDescriptor) -> None:
     """A machine that is cut off does not know that another has adopted the gateway."""
     control = ControlClient(descriptor)
-    descriptor["gateway_url"] = control.select_majority()["gateway_url"]
+    current = control.select_majority()
+    descriptor["gateway_url"], descriptor["gateway_urls"] = current["gateway_url"], current.get("gateway_urls", [])
     descriptor["control_url"] = control.url
 
 
