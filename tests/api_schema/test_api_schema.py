@@ -31,4 +31,5 @@ def test_document_is_valid_openapi(gateway_url: str) -> None:
 def test_generated_requests_get_documented_responses(gateway_url: str, tmp_path: Path) -> None:
     executable = Path(sys.executable).with_name("schemathesis")
     command = [str(executable), "--config-file", str(CONFIG_PATH), "run", f"{gateway_url}/openapi.json"]
-    subprocess.run(command, cwd=tmp_path, check=True)
+    environment = os.environ | {"SCHEMATHESIS_HOOKS": str(CONFIG_PATH.with_name("schema_checks.py"))}
+    subprocess.run(command, cwd=tmp_path, env=environment, check=True)
