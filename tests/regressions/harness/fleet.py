@@ -48,7 +48,8 @@ class Command:
         pids = self.list_pids()
         # No process may react to the end of another.
         send_signal(pids, signal.SIGSTOP)
-        send_signal(pids, signal.SIGKILL)
+        # Children first: the kernel sends SIGHUP and SIGCONT to a stopped process group that loses its parent.
+        send_signal(pids[::-1], signal.SIGKILL)
         self.process.wait()
         require_setup(wait_for_exits(pids), f"one of {pids} survived SIGKILL")
 
