@@ -98,7 +98,11 @@ impl MonitoredProcess {
         let process = Process::new(pid.cast_signed())?;
         let sample = sample_process(&process)?;
         if measures_pss || self.shared_bytes.is_none() {
-            let maps = process.smaps_rollup()?.memory_map_rollup;
+            let maps = match process.smaps_rollup() {
+                // gVisor has no such file, so the mapped files are not counted there.
+                Err(procfs::ProcError::NotFound(_)) => Vec::new(),
+                result => result?.memory_map_rollup.0,
+            };
             let sum_field = |name| maps.iter().filter_map(|map| map.extension.map.get(name)).sum::<u64>();
             self.shared_bytes = Some(sum_field("Pss").saturating_sub(sum_field("Anonymous")));
         }

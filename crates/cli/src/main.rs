@@ -78,6 +78,7 @@ fn report_thread_failures_as_errors() {
 
 fn main() -> ExitCode {
     reset_child_signal();
+    wildgate_node::heap::terminate_hwcaps_tunable();
     #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
     restrict_name_lookups();
     report_thread_failures_as_errors();

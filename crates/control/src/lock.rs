@@ -27,6 +27,7 @@ use crate::lease::{Lease, LeaseState, observe_lease};
 pub use crate::lease::{release_lease, set_expired_lease};
 use crate::machine_dir::{find_local_machine, is_client_dir};
 use crate::open_file::OpenFile;
+use crate::rendezvous::RendezvousFile;
 use crate::settings::Settings;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -35,6 +36,8 @@ const SUPERVISOR_EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Covers the exit of its nodes, on a busy machine.
 const NODE_EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 const TERMINATE_TIMEOUT: Duration = Duration::from_secs(5);
+/// For a rendezvous with a launcher, which waits up to 15 s for its machines and 10 s for the removal of its job.
+const JOB_TERMINATE_TIMEOUT: Duration = Duration::from_secs(27);
 pub(crate) const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 
 fn is_acquired(result: Result<(), TryLockError>) -> Result<bool> {
@@ -255,11 +258,14 @@ async fn request_machine_stops(data_dir: &DataDir, is_local: bool) -> Result<Vec
 }
 
 async fn stop_local_processes(data_dir: &DataDir) -> Result<()> {
+    let has_job =
+        RendezvousFile::read_from(data_dir).is_ok_and(|file| file.is_some_and(|file| file.has_launcher));
+    let terminate_timeout = if has_job { JOB_TERMINATE_TIMEOUT } else { TERMINATE_TIMEOUT };
     let (start_time, mut last_sent) = (Instant::now(), None);
     while is_running(data_dir)? {
         let elapsed = start_time.elapsed();
         ensure!(elapsed < STOP_TIMEOUT, "the network's processes did not exit within {STOP_TIMEOUT:?}");
-        let signal = if elapsed < TERMINATE_TIMEOUT { Signal::TERM } else { Signal::KILL };
+        let signal = if elapsed < terminate_timeout { Signal::TERM } else { Signal::KILL };
         match find_supervisor(data_dir)? {
             SupervisorProcess::Visible(pid) if last_sent != Some((pid, signal)) => {
                 last_sent = Some((pid, signal));

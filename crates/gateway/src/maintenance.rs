@@ -7,7 +7,7 @@ use anyhow::Context as _;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use wildgate_client::{ProducerPhase, WriteError};
 use wildgate_directives::NodeFaults;
 use wildgate_directory::ConfirmedBlock;
@@ -32,28 +32,41 @@ const TAIL_HEIGHT_COUNT: u64 = 128;
 pub(crate) const FULL_COPY_COUNT: u16 = 2;
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
+/// `None` unless the disk is so far behind that writes are refused.
+fn describe_lag(gateway: &Gateway) -> Option<String> {
+    let byte_count = gateway.log.measure_unwritten().payload_bytes;
+    (byte_count > MAX_UNWRITTEN_PAYLOAD_BYTES)
+        .then(|| format!("{byte_count} committed bytes wait for its disk"))
+}
+
 /// Writes verified commits to the disk, and refuses new writes while that fails.
 pub(crate) async fn write_log(gateway: Arc<Gateway>) -> anyhow::Result<()> {
     loop {
         let log = gateway.log.clone();
-        let result = spawn_blocking(move || {
+        let mut write = spawn_blocking(move || {
             if let Some(damage) = log.get_reader().and_then(|reader| reader.find_new_damage()) {
                 anyhow::bail!(StorageDamage(damage.to_string()));
             }
             log.reopen_failed_writer()?;
             log.write_records(&[])?;
             anyhow::Ok(log.fsync_file()?)
-        })
-        .await?;
-        let unwritten = gateway.log.measure_unwritten();
+        });
+        // Commits continue while a write or an fsync blocks.
+        let result = loop {
+            if let Ok(result) = timeout(WRITE_INTERVAL, &mut write).await {
+                break result?;
+            } else if let Some(lag) = describe_lag(&gateway) {
+                gateway.set_store_error(Store::Log, Some(lag));
+            }
+        };
         let Err(error) = result else {
-            let is_behind = unwritten.payload_bytes > MAX_UNWRITTEN_PAYLOAD_BYTES;
-            let describe_lag = || format!("{} committed bytes wait for its disk", unwritten.payload_bytes);
-            gateway.set_store_error(Store::Log, is_behind.then(describe_lag));
+            gateway.set_store_error(Store::Log, describe_lag(&gateway));
             sleep(WRITE_INTERVAL).await;
             continue;
         };
-        if error.is::<StorageDamage>() || unwritten.block_count > MAX_UNWRITTEN_BLOCK_COUNT {
+        if error.is::<StorageDamage>()
+            || gateway.log.measure_unwritten().block_count > MAX_UNWRITTEN_BLOCK_COUNT
+        {
             return Err(error);
         }
         tracing::error!("writes are refused: {error:#}");

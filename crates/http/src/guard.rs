@@ -8,14 +8,20 @@ use std::net::IpAddr;
 use axum::Router;
 use axum::extract::Request;
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Version, header};
 use axum::middleware::{Next, from_fn};
 use wildgate_api::{CONTROL_TOKEN_HEADER, Problem};
 use wildgate_node::{HttpAccess, INSTANCE_HEADER};
 use wildgate_types::hash_parts;
 
-pub(crate) fn check_host(access: &HttpAccess, headers: &HeaderMap) -> Result<(), Problem> {
-    let value = headers.get(header::HOST).map_or(&[][..], HeaderValue::as_bytes);
+/// HTTP/1.0 needs no `Host` (RFC 9112, section 3.2). A browser always sends one.
+pub(crate) fn check_host(access: &HttpAccess, version: Version, headers: &HeaderMap) -> Result<(), Problem> {
+    let mut values = headers.get_all(header::HOST).iter();
+    let value = match (values.next(), values.next()) {
+        (Some(value), None) => value.as_bytes(),
+        (None, _) if version == Version::HTTP_10 => return Ok(()),
+        _ => return Err(Problem::new(StatusCode::BAD_REQUEST, "expected exactly one header Host")),
+    };
     let is_allowed = Authority::try_from(value).is_ok_and(|authority| {
         let name = authority.host();
         name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()

@@ -6,7 +6,7 @@ use std::io::{self, IoSlice};
 use std::net::Shutdown;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use axum::body::{Body, Bytes, HttpBody};
@@ -50,6 +50,7 @@ struct ExchangeProgress {
     is_response_taken: bool,
     /// It has written all that it had taken.
     is_flushed: bool,
+    flush_waker: Option<Waker>,
     /// hyper could not parse the next request, and its response, which has no body, was not sent.
     is_error_response_dropped: bool,
     is_stream: bool,
@@ -102,7 +103,7 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
                 budget.lock().replace(response_budget.clone());
             }
             Ok::<_, ConnectionEnd>(
-                apply_truncation(check_reset(response)?)
+                apply_truncation(check_reset(response)?, wait_for_flush(progress.clone()))
                     .map(|body| ResponseBody { body, progress: progress.clone() }),
             )
         })
@@ -171,6 +172,20 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
     }
     drop(stall);
     Err(close_connection(stream, result, progress).await)
+}
+
+/// For a response's body: returns once hyper has written all that it has taken so far.
+async fn wait_for_flush(progress: SharedProgress) {
+    progress.lock().is_flushed = false;
+    poll_fn(|context| {
+        let mut progress = progress.lock();
+        if progress.is_flushed {
+            return Poll::Ready(());
+        }
+        progress.flush_waker = Some(context.waker().clone());
+        Poll::Pending
+    })
+    .await;
 }
 
 /// Appends the bytes of pipelined requests to `input`, since they would hide a FIN.
@@ -440,7 +455,9 @@ impl AsyncWrite for LentStream<'_, '_, '_> {
 
     /// hyper calls this only once its own buffer is empty, and a TCP stream has none.
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.progress.lock().is_flushed = true;
+        let mut progress = self.progress.lock();
+        progress.is_flushed = true;
+        progress.flush_waker.take().into_iter().for_each(Waker::wake);
         Poll::Ready(Ok(()))
     }
 

@@ -113,7 +113,7 @@ where
         admission: ConnectionAdmission,
     ) -> Either<Answer, BoxFuture<'_, Response>> {
         let headers = request.headers();
-        let guarded = guard::check_host(&self.access, headers)
+        let guarded = guard::check_host(&self.access, request.version(), headers)
             .and_then(|()| guard::check_origin(&self.access, headers));
         if let Err(problem) = guarded {
             return Either::Right(ready(problem.into_response()).boxed());

@@ -1,16 +1,12 @@
 //! Responses whose connection is closed before the end of their body.
 
 use std::io::ErrorKind;
-use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::http::header;
 use axum::response::Response;
 use futures::{StreamExt, TryFutureExt, stream};
 use wildgate_trace::FaultId;
-
-/// A new connection is not writable until the poller has run, which one yield does not ensure.
-const FLUSH_DELAY: Duration = Duration::from_millis(20);
 
 /// Marks a response whose last bytes are not sent. Its `Content-Length` stays that of the whole body.
 #[derive(Clone, Copy)]
@@ -28,8 +24,11 @@ pub fn truncate_response(mut response: Response, fault_id: FaultId, fraction: f6
     response
 }
 
-/// For hyper, which closes the connection when a body fails.
-pub(crate) fn apply_truncation(mut response: Response) -> Response {
+/// For hyper, which closes the connection when a body fails, and discards the bytes that it has not flushed.
+pub(crate) fn apply_truncation(
+    mut response: Response,
+    flush: impl Future<Output = ()> + Send + 'static,
+) -> Response {
     let Some(&Truncation { missing_bytes, .. }) = response.extensions().get() else { return response };
     let length = response.body().size_hint().lower() as usize;
     response.headers_mut().insert(header::CONTENT_LENGTH, length.into());
@@ -37,8 +36,7 @@ pub(crate) fn apply_truncation(mut response: Response) -> Response {
         let prefix =
             axum::body::to_bytes(body, length).map_ok(move |bytes| bytes.slice(..length - missing_bytes));
         let failure = async {
-            // hyper flushes only when the body is pending.
-            tokio::time::sleep(FLUSH_DELAY).await;
+            flush.await;
             Err(axum::Error::new(std::io::Error::from(ErrorKind::ConnectionAborted)))
         };
         Body::from_stream(stream::once(prefix).chain(stream::once(failure)))

@@ -43,6 +43,19 @@ pub fn build_heap_tunables(identity: Peer, inherited: Option<OsString>) -> OsStr
     own.into_iter().chain(inherited).collect::<Vec<_>>().join(OsStr::new(":"))
 }
 
+/// Appends a comma to the value of `glibc.cpu.hwcaps` that child processes inherit. The loader of glibc 2.36 reads beyond
+/// a value without one, and under gVisor it then crashes. Call this before the process has a second thread.
+#[allow(unsafe_code)]
+pub fn terminate_hwcaps_tunable() {
+    let Ok(tunables) = std::env::var(TUNABLES_VARIABLE) else { return };
+    let settings = tunables.split(':').map(|setting| {
+        let needs_comma = setting.starts_with("glibc.cpu.hwcaps=") && !setting.ends_with(',');
+        format!("{setting}{}", if needs_comma { "," } else { "" })
+    });
+    // SAFETY: no other thread exists that could read the environment.
+    unsafe { std::env::set_var(TUNABLES_VARIABLE, Vec::from_iter(settings).join(":")) };
+}
+
 static ARE_TRIMS_SUSPENDED: AtomicBool = AtomicBool::new(false);
 
 /// For a leader, whose next batch would fault the released pages in again. Explicit calls of [`trim_heap`] still act.

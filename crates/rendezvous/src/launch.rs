@@ -16,7 +16,7 @@ use wildgate_control::launcher_pipe::{
     LAUNCHER_CLOSE_TIMEOUT, LauncherPipe, leave_launcher_group, send_launch_result, send_to_launcher,
 };
 use wildgate_control::lock::{DirectoryLock, acquire_lock, set_expired_lease};
-use wildgate_control::placement::{Placement, select_bind_address};
+use wildgate_control::placement::{Placement, parse_loopback_address, select_bind_address};
 use wildgate_control::rendezvous::{JOIN_TOKEN_VARIABLE, RendezvousAddress, RendezvousFile};
 use wildgate_control::snapshot::SnapshotFile;
 use wildgate_control::spread_network::{SpreadNetwork, create_spread_settings};
@@ -288,13 +288,18 @@ impl Rendezvous {
                 self.create_network()?
             }
         };
-        let (network, descriptor) = self.prepare_machines(network, is_new)?;
+        let (network, mut descriptor) = self.prepare_machines(network, is_new)?;
         if !is_new {
             self.wait_for_stored_machines(&network).await?;
         }
         self.start_machines(&network).await?;
         tracing::info!("the machines have started");
         let initial_state = wait_until_ready(&descriptor).await?;
+        // Other machines may have adopted gateways in an earlier launch.
+        let urls = || initial_state.gateways.iter().map(|gateway| gateway.url.clone());
+        descriptor.gateways.iter_mut().zip(urls()).for_each(|(gateway, url)| gateway.url = url);
+        descriptor.gateway_urls = urls().take(descriptor.gateway_urls.len()).collect();
+        descriptor.gateway_url.clone_from(&initial_state.gateway_url);
         self.record_start(&network)?;
         tracing::info!("the network is ready");
         Ok(LaunchResponse { descriptor, initial_state, restore_summary: None })
@@ -411,6 +416,12 @@ impl Rendezvous {
         tracing::info!("all machines have joined");
         let (placement, core_count) =
             create_placement(&self.server.table.borrow(), machines.split_machine_count().1);
+        let loopback_hosts = placement.hosts.iter().filter(|host| parse_loopback_address(host).is_some());
+        ensure!(
+            placement.is_loopback() || loopback_hosts.clone().next().is_none(),
+            "the other machines cannot reach the loopback address {}; give its `join` another address with --host",
+            format_list(loopback_hosts)
+        );
         let mut settings = create_spread_settings(scenario.clone(), placement, *port, core_count)?;
         settings.access = access.clone();
         let network = match source {

@@ -4,7 +4,7 @@ use std::net::{IpAddr, UdpSocket};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use reqwest::{Method, Url};
+use reqwest::{Method, StatusCode, Url};
 use serde_json::{Value, json};
 use wildgate_control::Role;
 use wildgate_control::launcher::LaunchRequest;
@@ -39,17 +39,11 @@ impl NomadJob {
     pub fn new(join_token: String) -> Result<Self> {
         let address = read_variable("NOMAD_ADDR")
             .context("--launcher nomad needs NOMAD_ADDR, such as http://nomad:4646")?;
-        // An unescaped `/`, `?` or `#` in a password would make its start the host or the port.
-        let has_valid_credentials = |url: &Url| {
-            [Some(url.path()), url.query(), url.fragment()]
-                .into_iter()
-                .flatten()
-                .all(|part| !part.contains('@'))
-        };
-        let url =
-            Url::parse(&address).ok().filter(|url| url.scheme() == "http" && has_valid_credentials(url));
+        // Requests would omit a path. An unescaped `/`, `?` or `#` in a password would make its start the host or the port.
+        let ends_at_port = |url: &Url| url.path() == "/" && url.query().or(url.fragment()).is_none();
+        let url = Url::parse(&address).ok().filter(|url| url.scheme() == "http" && ends_at_port(url));
         let url = url.context(
-            "NOMAD_ADDR is invalid; expected http://HOST:PORT, or http://USER:PASSWORD@HOST:PORT with percent-encoding",
+            "NOMAD_ADDR is invalid; expected http://HOST:PORT without a path, or http://USER:PASSWORD@HOST:PORT with percent-encoding",
         )?;
         let http = wildgate_node::build_http_client().timeout(REQUEST_TIMEOUT).build()?;
         Ok(Self {
@@ -95,7 +89,7 @@ impl NomadJob {
         let status = response.status();
         ensure!(
             status.is_success(),
-            RefusedRequest(format!("status {status}: {}", response.text().await?.trim()))
+            ErrorResponse { status, text: response.text().await?.trim().to_owned() }
         );
         Ok(response.json().await?)
     }
@@ -156,8 +150,10 @@ impl NomadJob {
         });
         self.may_exist = true;
         let result = self.call_api(Method::POST, "/v1/jobs", Some(json!({"Job": job}))).await;
+        // A server error can follow the registration, as when a proxy times out.
         let is_undelivered = |error: &anyhow::Error| {
-            error.is::<RefusedRequest>() || error.downcast_ref().is_some_and(reqwest::Error::is_connect)
+            error.downcast_ref().is_some_and(|response: &ErrorResponse| response.status.is_client_error())
+                || error.downcast_ref().is_some_and(reqwest::Error::is_connect)
         };
         self.may_exist = !result.as_ref().is_err_and(is_undelivered);
         result.map(drop).with_context(|| {
@@ -233,5 +229,8 @@ impl NomadJob {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-struct RefusedRequest(String);
+#[error("status {status}: {text}")]
+struct ErrorResponse {
+    status: StatusCode,
+    text: String,
+}

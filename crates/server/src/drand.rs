@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
+use axum::response::{IntoResponse as _, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use futures::future::BoxFuture;
@@ -171,17 +172,19 @@ async fn get_drand_round(
 #[utoipa::path(get, path = "/health", tag = "drand", responses(
     (status = 200, description = "The latest round is at most one period late", body = Object),
 ))]
-async fn get_drand_health(State(state): State<DrandState>) -> Result<Json<DrandHealth>, Problem> {
+async fn get_drand_health(State(state): State<DrandState>) -> Result<Response, Problem> {
     state.source.check_readable()?;
     let current = state.source.get_latest_round().unwrap_or_default();
     let health @ DrandHealth { expected, .. } =
         DrandHealth { current, expected: state.source.get_due_round() };
-    if !health.is_healthy() {
-        return Err(Problem::create_unavailable(format!(
-            "the latest round is {current}; round {expected} is due"
-        )));
+    if health.is_healthy() {
+        return Ok(Json(health).into_response());
     }
-    Ok(Json(health))
+    let problem =
+        Problem::create_unavailable(format!("the latest round is {current}; round {expected} is due"));
+    let mut body = serde_json::json!(problem);
+    (body["current"], body["expected"]) = (current.0.into(), expected.0.into());
+    Ok(problem.into_response().map(|_| body.to_string().into()))
 }
 
 #[cfg(test)]

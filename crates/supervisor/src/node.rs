@@ -433,6 +433,8 @@ impl NodeTask {
             .stderr(open_log(&data_dir.get_log_path(identity))?)
             .spawn()
             .context("cannot start the process")?;
+        // All nodes start at once, so three descriptors of each must not stay open during the send below.
+        drop((command, trace_file));
         let config = NodeConfig {
             is_first_start,
             min_vote: self.status.borrow().min_vote,

@@ -34,6 +34,7 @@ const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(5);
 /// A random factor of that time. A mesh opens within seconds, so with one idle time all of it would be probed at once.
 const KEEPALIVE_SPREAD: std::ops::Range<f64> = 1.0..4.0;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+const HANDSHAKE_KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(2);
 
 /// The options only shorten delays, so a connection works without those that a sandbox refuses.
 pub(crate) fn configure_socket(endpoint: &Endpoint, stream: &TcpStream) {
@@ -54,6 +55,18 @@ pub(crate) fn configure_socket(endpoint: &Endpoint, stream: &TcpStream) {
         let _ = socket
             .set_tcp_keepalive(&TcpKeepalive::new().with_time(idle_time).with_interval(KEEPALIVE_INTERVAL));
     }
+}
+
+/// A listener whose reply is lost aborts its end without an RST, which a waiting dialer notices only by a probe.
+pub(crate) fn start_handshake_keepalive(stream: &TcpStream) {
+    let keepalive =
+        TcpKeepalive::new().with_time(HANDSHAKE_KEEPALIVE_IDLE_TIME).with_interval(KEEPALIVE_INTERVAL);
+    let _ = SockRef::from(stream).set_tcp_keepalive(&keepalive);
+}
+
+pub(crate) fn stop_handshake_keepalive(endpoint: &Endpoint, stream: &TcpStream) {
+    let _ = SockRef::from(stream).set_keepalive(false);
+    configure_socket(endpoint, stream);
 }
 
 #[derive(Default)]

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use wildgate_directives::{AddressBook, resolve_host};
 use wildgate_types::{Peer, ValidatorIndex};
 
-use crate::connection::configure_socket;
+use crate::connection::{configure_socket, start_handshake_keepalive, stop_handshake_keepalive};
 use crate::dial_window::run_in_slot;
 use crate::endpoint::Endpoint;
 use crate::error::ConnectionError;
@@ -167,6 +167,11 @@ async fn dial_peer(
     }
     let mut stream = connect_socket(address).await?;
     configure_socket(endpoint, &stream);
+    // No peer dials a producer, so only its own redial restores the link.
+    let is_producer = matches!(endpoint.credentials.identity, Peer::Producer(_));
+    if is_producer {
+        start_handshake_keepalive(&stream);
+    }
     let expire_handshake = async {
         sleep(RESPONSE_TIMEOUT).await;
         endpoint.send_notice(Notice::DialFailed(link.peer, ConnectionError::Timeout(RESPONSE_TIMEOUT))).await;
@@ -180,6 +185,9 @@ async fn dial_peer(
     // If the peer's own dial won the race, the peer discards this unconfirmed connection.
     if link.is_connected() {
         return Ok(None);
+    }
+    if is_producer {
+        stop_handshake_keepalive(endpoint, &stream);
     }
     confirm_handshake(&mut stream, &mut ciphers).await?;
     Ok(Some(Notice::from_handshake(link.peer, Direction::Dialed, stream, ciphers)?))

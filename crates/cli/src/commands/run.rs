@@ -301,6 +301,11 @@ fn print_verdict(report: &RunReport, exit_code: u8) {
         (verdict, 0) => print_diagnostic(format_args!(
             "wildgate: run {verdict}; the exit code is 0 without --fail-on-inconclusive"
         )),
+        // The last line has the verdict, and a POSIX shell has no escape for a word's final line break.
+        (verdict, _) if report.repeat_command.contains('\n') => print_diagnostic(format_args!(
+            "{}\nwildgate: run {verdict}; repeat it with the command above",
+            report.repeat_command
+        )),
         (verdict, _) => print_diagnostic(format_args!(
             "wildgate: run {verdict}; repeat it with: {}",
             report.repeat_command

@@ -231,11 +231,11 @@ impl WriteRouter {
                 false => Err(response.json().await?),
             })
         };
-        tokio::select! {
-            Ok(result) = send_request => result,
-            () = link.wait_until_closed() => {
-                Err(Problem::new(StatusCode::GATEWAY_TIMEOUT, "the result is unknown, as the holder of the write lease did not answer"))
-            }
-        }
+        let result = tokio::select! {
+            result = send_request => result.ok(),
+            () = link.wait_until_closed() => None,
+        };
+        let detail = "the result is unknown, as the holder of the write lease did not answer";
+        result.unwrap_or_else(|| Err(Problem::new(StatusCode::GATEWAY_TIMEOUT, detail)))
     }
 }
