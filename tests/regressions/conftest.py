@@ -27,7 +27,7 @@ def pytest_collection_modifyitems(items):
             expected_error = pytest.RaisesExc(AssertionError, match=marker.args[0])
             is_strict = not marker.kwargs.get("is_intermittent")
             item.add_marker(
-                pytest.mark.xfail(raises=expected_error, strict=is_strict, reason="listed in docs/limits.md")
+                pytest.mark.xfail(raises=expected_error, strict=is_strict, reason="a known issue of README.md")
             )
 
 

@@ -177,3 +177,15 @@ def test_temporary_directory_is_removed_only_once_abandoned(stack, mount_points)
         os.utime(path, old_times)
     run_network(mount)
     assert not directory.exists()
+
+
+@pytest.mark.open_bug("the command waits for the lease")
+def test_commands_wait_after_kill_and_remount(mount_points, create_network):
+    """Another mount stands for the same one after a reboot. The first command has seen the lease expire."""
+    network, other = (create_network(path / "network") for path in reversed(mount_points))
+    network.start_nodes("--validators", 4)
+    network.kill_nodes()
+    other.run_command("status")
+    start_time = time.monotonic()
+    other.run_command("status")
+    assert time.monotonic() - start_time < LEASE_EXPIRY_S / 2, "the command waits for the lease"

@@ -12,7 +12,15 @@ import termios
 import pytest
 
 from harness.conditions import require_setup, wait_until
-from harness.processes import BINARY, is_running, kill_at_exit, list_process_tree, read_stat_fields, start_process
+from harness.processes import (
+    BINARY,
+    is_running,
+    kill_at_exit,
+    list_process_tree,
+    read_stat_fields,
+    run_process,
+    start_process,
+)
 
 
 @pytest.fixture(params=[False, True], ids=["no_terminal", "controlling_terminal"])
@@ -176,3 +184,18 @@ def test_ctrl_z_leaves_command_running(stack, tmp_path):
     with (tmp_path / "fifo").open("r+b", buffering=0) as fifo:
         fifo.write(b"\n")
         session.assert_response("\n", "code 0")
+
+
+@pytest.mark.open_bug("the child that reads the terminal stays stopped")
+def test_run_hangs_if_command_ignores_terminal_signals(stack, tmp_path):
+    started_path, read_path = tmp_path / "started", tmp_path / "read"
+    read_terminal = "env --default-signal=TTIN,TTOU head -n 1 /dev/tty"
+    script = f"trap '' TTIN TTOU; touch {started_path}; {read_terminal} && touch {read_path}"
+    TerminalSession(stack, f"exec {build_script_run(script)}").assert_response("line\n", "")
+    require_setup(wait_until(started_path.exists, 60), "the command did not start")
+    assert wait_until(read_path.exists, 10), "the child that reads the terminal stays stopped"
+
+
+def test_multiline_command_hides_verdict():
+    errors = run_process(BINARY, "run", "--validators", 4, "--", "sh", "-c", "true\nexit 5\n").stderr
+    assert errors.endswith(" -- sh -c 'true\nexit 5\n'\nwildgate: run failed; repeat it with the command above\n")
