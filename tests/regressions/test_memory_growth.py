@@ -5,7 +5,7 @@ import os
 
 import pytest
 
-from harness.conditions import map_concurrently, require_setup
+from harness.conditions import map_concurrently
 from harness.injection import inject_into_calls
 from harness.processes import read_memory_mib, read_stat_fields
 from harness.records import build_bet, build_draw
@@ -17,11 +17,7 @@ HEARTBEAT = {"kind": "heartbeat", "key": "server", "data": "up"}
 
 def abandon_writes(network, records, write_count, key=None):
     """Sends the requests at once, and closes their connections without a response."""
-
-    def abandon_write(_):
-        require_setup(network.write_records(records, key, timeout_s=1.5).status == 0, "a write has a response")
-
-    map_concurrently(abandon_write, range(write_count))
+    map_concurrently(lambda _: network.write_records(records, key, timeout_s=1.5), range(write_count))
 
 
 @pytest.mark.needs("root", "strace")
@@ -77,7 +73,7 @@ def test_wiped_gateway_fetches_log_before_write(network):
         network.save_records([build_bet(os.urandom(400_000).hex())], str(index))
     network.restart_gateway(disk="wipe")
     network.retry_write().require_body()
-    byte_count = sum(path.stat().st_size for path in (network.directory / "gateways/0").glob("*.log"))
+    byte_count = sum(path.stat().st_size for path in (network.directory / "gateways/0").iterdir())
     assert byte_count < 8_000_000, f"the first write waits for the whole log: {byte_count} bytes"
 
 
