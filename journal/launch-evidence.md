@@ -47,7 +47,23 @@ A machine answers from logs that it has read after the asking supervisor started
 These were compared on paper. One difficulty remained: `cp` may reach the subdirectory after the logs, and its name is then of a record from during the copy. Refusing that would have refused about every
 second `cp -a` under load, which the manual promises to restore. The copy's own creation times show the order, so `--from` ignores the names if a log was created before their directory. `rsync` goes by name, and creates it first.
 
+### The cost of the rename
+
+`bench --rate 20000 --duration 12s` with 100 validators on ext4, in three alternating runs. The network and the load shared 4 cores, and other work kept the machine's load near 100 on 32 cores.
+
+| | Without the rename | With it |
+|---|---|---|
+| p50 of a receipt | 40.2, 41.5 and 45.2 ms | 40.9, 40.1 and 45.7 ms |
+| p99 | 60.3, 55.9 and 75.6 ms | 52.0, 57.0 and 70.9 ms |
+| The gateway's cores | 0.22, 0.24 and 0.23 | 0.24, 0.20 and 0.24 |
+
+The difference is below the noise. A Python loop that renamed such a file 50 times a second beside those runs took 63 to 74 µs at the median, and 0.6 ms at most.
+That is 0.2% of a receipt's latency and 0.4% of a core.
+
 ## What remains
+
+Without creation times, a file that `rsync --delete` has created again differs from the original only in its inode number. Comparing that would refuse killed networks after a remount,
+which renumbers the inodes on those same file systems. `test_copy_over_killed_original_without_creation_times_is_refused` is the expected failure.
 
 The snapshot of a whole machine's file system keeps the marker. If no machine with later blocks answers at its start, it equals a machine that was switched off at that moment, in every byte and every message.
 A launch that refused it would refuse each resume without all machines.

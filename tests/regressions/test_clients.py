@@ -165,14 +165,15 @@ def test_sdk_control_calls_lack_machine_failover(start_cluster, language, signal
     if language == "typescript":
         source = """
             const network = sdk.Network.attach(argv[0]);
-            await network.healFaults();
-            return network.client.submitRecords([JSON.parse(argv[1])]);"""
-        receipt = run_typescript(source, cluster.directory, json.dumps(BET))
+            const hosts = await network.healFaults().catch((error) => error.unreachableMachines);
+            return [hosts, await network.client.submitRecords([JSON.parse(argv[1])])];"""
+        hosts, receipt = run_typescript(source, cluster.directory, json.dumps(BET))
     else:
         network = wildgate.Network.attach(cluster.directory)
-        network.heal_faults()
-        receipt = network.client.submit_records([BET])
-    assert receipt["first_position"] == 0
+        with pytest.raises(wildgate.UnconfirmedFaultError) as error:
+            network.heal_faults()
+        hosts, receipt = error.value.unreachable_machines, network.client.submit_records([BET])
+    assert (hosts, receipt["first_position"]) == ([cluster.machines[0].name], 0)
     assert cluster.machines[1].get_state()["faults"] == []
 
 

@@ -11,6 +11,7 @@ import pytest
 
 from harness.conditions import require_setup, wait_until
 from harness.copies import assert_launch_is_refused, copy_files
+from harness.disks import mount_fuse
 from harness.processes import list_process_tree, run_tool, send_signal
 
 FIXTURE_DIRECTORY = Path(__file__).parents[2] / "crates/cli/tests/fixtures"
@@ -41,6 +42,23 @@ def test_copy_over_killed_original_is_resumed(network, create_network, command):
     network.save_values(range(5, 10))
     network.kill_nodes()
     run_tool(*command.split(), f"{backup.directory}/.", network.directory)
+    assert_launch_is_refused(network, "cannot be proven complete")
+
+
+@pytest.mark.needs("root", "bindfs", "rsync")
+@pytest.mark.open_bug("the launch was not refused")
+def test_copy_over_killed_original_without_creation_times_is_refused(stack, tmp_path, create_network):
+    (tmp_path / "source").mkdir()
+    mount_point = mount_fuse(stack, tmp_path / "mount", "bindfs", tmp_path / "source")
+    if has_creation_times(mount_point):
+        pytest.skip("needs a bindfs without creation times")
+    network, backup = create_network(mount_point / "network"), create_network("backup")
+    network.start_nodes("--validators", 4)
+    network.save_values(range(5))
+    copy_paused_network(network, "cp", "-a", network.directory, backup.directory)
+    network.save_values(range(5, 10))
+    network.kill_nodes()
+    run_tool("rsync", "-a", "--checksum", "--delete", f"{backup.directory}/.", network.directory)
     assert_launch_is_refused(network, "cannot be proven complete")
 
 
