@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::http::header;
-use wildgate_api::Problem;
 use wildgate_http::serve_http;
 use wildgate_node::HttpAccess;
+
+use crate::Readiness;
 
 /// A join usually ends sooner, and the requests that have waited for it then get the node's own answers.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(1);
@@ -20,10 +21,8 @@ pub async fn refuse_requests_during<T>(
     access: &HttpAccess,
 ) -> io::Result<T> {
     let refuse_request = async || {
-        (
-            [(header::CONNECTION, "close")],
-            Problem::create_unavailable("the node is fetching a checkpoint from the validators"),
-        )
+        let readiness = Readiness::CatchingUp("fetching a checkpoint from the validators".to_owned());
+        ([(header::CONNECTION, "close")], readiness.check_ready())
     };
     let refuse_requests = async {
         tokio::time::sleep(MAX_QUEUE_TIME).await;
