@@ -139,11 +139,11 @@ def test_restarted_machine_rejoins_and_empty_one_is_a_replacement(fleet):
         history = json.loads((directory / "history.json").read_text())
         assert (history["is_replacement"], history["incarnation"] != incarnation) == (is_empty, is_empty)
     assert network.read_values() == [0, *[BET["data"]] * 3]
-    # The gateway's machine has lost its part of the trace, and nothing else.
+    # The gateway's machine has lost its part of the trace. A restarted controller lacks the timeline.
     checks = run.finish_run()["checks"]
-    assert [(check["name"], check["verdict"]) for check in checks if check["verdict"] != "passed"] == [
-        ("requests", "inconclusive")
-    ]
+    verdicts = {check["name"]: check["verdict"] for check in checks if check["verdict"] != "passed"}
+    assert verdicts.pop("timeline", "inconclusive") == "inconclusive"
+    assert verdicts == {"requests": "inconclusive"}
 
 
 def test_detached_network_stops_resumes_and_is_restored_from_a_snapshot(stack, tmp_path, fleet):

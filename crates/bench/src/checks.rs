@@ -23,7 +23,7 @@ pub(crate) fn list_failures(state: &NetworkState, earlier_state: Option<&Network
 /// Runs the command that a user would, on the network's `cores`. `saved_end` is the position after the
 /// highest one that has a receipt.
 pub(crate) fn run_audit(data_dir: &Path, cores: &[usize], saved_end: u64) -> Result<()> {
-    let mut command = Command::new(std::env::current_exe()?);
+    let mut command = Command::new(wildgate_control::launcher::OWN_EXECUTABLE_PATH);
     command.args(["audit", "--json", "--data-dir"]).arg(data_dir);
     check_audit_output(&run_on_cores(cores, || command.output())??, saved_end)
 }

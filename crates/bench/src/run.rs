@@ -42,8 +42,11 @@ pub fn run_bench(launch: LaunchOptions, options: &LoadOptions) -> Result<BenchRe
             return measure_network(&network, options, &launch.cores, None).await;
         }
         let (launch_time, cores) = (Instant::now(), launch.cores.clone());
-        let network =
-            Network::launch(LaunchOptions { executable: Some(std::env::current_exe()?), ..launch }).await?;
+        let network = Network::launch(LaunchOptions {
+            executable: Some(wildgate_control::launcher::OWN_EXECUTABLE_PATH.into()),
+            ..launch
+        })
+        .await?;
         let report = measure_network(&network, options, &cores, Some(launch_time)).await;
         let stop_time = Instant::now();
         let stop_result = network.stop().await;

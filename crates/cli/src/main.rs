@@ -79,6 +79,8 @@ fn report_thread_failures_as_errors() {
 fn main() -> ExitCode {
     reset_child_signal();
     wildgate_node::heap::terminate_hwcaps_tunable();
+    // A process that is started as /proc/self/exe would have the name `exe`.
+    let _ = rustix::thread::set_name(c"wildgate");
     #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
     restrict_name_lookups();
     report_thread_failures_as_errors();

@@ -25,6 +25,15 @@ fn check_hostility(run: &FinishedRun) -> Option<Check> {
     Some(check.with_reason("Your command healed the hostile validators, so the run did not test them"))
 }
 
+fn check_timeline(run: &FinishedRun) -> Option<Check> {
+    let detail =
+        "the controller's machine has restarted, so the earlier faults and process exits are unknown";
+    run.timeline.is_partial.then(|| {
+        Check::new(CheckKind::Fault, "timeline", Verdict::Inconclusive, detail)
+            .with_reason("The run could not check that its faults were tested")
+    })
+}
+
 pub fn list_coverage_checks(run: &FinishedRun) -> impl Iterator<Item = Check> {
-    check_records(run).into_iter().chain(check_hostility(run))
+    check_records(run).into_iter().chain(check_hostility(run)).chain(check_timeline(run))
 }

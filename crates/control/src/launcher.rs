@@ -35,6 +35,8 @@ use crate::snapshot::{RestoreSource, RestoreSummary, check_restore_target};
 use crate::state::NetworkState;
 use crate::temporary_dir::{TemporaryDataDir, remove_orphaned_directories};
 
+/// Unlike `current_exe`, it remains valid if the binary is reinstalled.
+pub const OWN_EXECUTABLE_PATH: &str = "/proc/self/exe";
 /// The hidden subcommand that calls `run_supervisor`.
 pub const SUPERVISOR_COMMAND: &str = "supervise";
 /// How long a supervisor that no longer answers may take to exit.
@@ -174,8 +176,13 @@ impl LaunchedNetwork {
         ensure!(source.iter().all(|path| path.to_str().is_some()), "the path of --from is not UTF-8");
         let (data_dir, scenario, has_seed) = options.select_network(source.as_deref())?;
         let has_machines = options.machines.machine_count.is_some();
-        let executable = options.executable.map_or_else(std::env::current_exe, Ok)?;
+        let executable = options.executable.unwrap_or_else(|| OWN_EXECUTABLE_PATH.into());
         let mut supervisor = Command::new(&executable)
+            .arg0(if executable == Path::new(OWN_EXECUTABLE_PATH) {
+                Path::new("wildgate")
+            } else {
+                &executable
+            })
             .arg(if has_machines { RENDEZVOUS_COMMAND } else { SUPERVISOR_COMMAND })
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())

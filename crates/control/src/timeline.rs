@@ -17,6 +17,9 @@ pub struct Timeline {
     pub samples: Vec<Sample>,
     /// The latest faults, ended or in force, in order of their start.
     pub faults: Vec<FaultRecord>,
+    /// The controller's machine has started after the network became ready, so it lacks the earlier events.
+    #[serde(default)]
+    pub is_partial: bool,
     /// The faults of the scenario that have not started once.
     pub unfired_faults: Vec<UnfiredFault>,
     /// The next start of each fault of the scenario, earliest first.

@@ -28,6 +28,7 @@ static EXCEPTION_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
         r"^(E\s+)?(Unhandled exception\. )?([\w.]*(Error|Exception|Failure)\b|thread .* panicked)|^E\s+assert ",
     )
 });
+static ASSERTION_PATTERN: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"^(E\s+)?\S*[Aa]ssert"));
 static ERROR_PATTERN: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"(?i)fail|error|expected|not ok"));
 
 /// In the order in which they explain a run best.
@@ -103,14 +104,21 @@ impl KnownOutput {
         Self(strip_ansi_escapes::strip_str(output).lines().map(|line| remove_values(line.trim())).collect())
     }
 
-    /// The failure of a command without a JUnit file. One timeout among its errors makes it a timeout, since the others
-    /// may follow from that.
+    /// The failure of a command without a JUnit file. A line about a timeout may be the log of a retry, so it is the
+    /// failure only if no assertion has failed and no other exception follows it.
     pub fn find_failure(&self, output: &str, exit_code: i32) -> Failure {
         let output = strip_ansi_escapes::strip_str(output);
         let lines = output.lines().map(str::trim).filter(|line| !self.0.contains(&remove_values(line)));
         let lines = Vec::from_iter(lines);
-        let patterns = [&TIMEOUT_PATTERN, &EXCEPTION_PATTERN, &ERROR_PATTERN];
-        match patterns.into_iter().find_map(|pattern| lines.iter().find(|line| pattern.is_match(line))) {
+        let is_other_exception =
+            |line: &&&str| EXCEPTION_PATTERN.is_match(line) && !TIMEOUT_PATTERN.is_match(line);
+        let last_timeout_index = lines.iter().rposition(|line| TIMEOUT_PATTERN.is_match(line));
+        let assertion = lines.iter().filter(is_other_exception).find(|line| ASSERTION_PATTERN.is_match(line));
+        let line = assertion
+            .or_else(|| lines[last_timeout_index.unwrap_or(0)..].iter().find(is_other_exception))
+            .or_else(|| lines.iter().find(|line| TIMEOUT_PATTERN.is_match(line)))
+            .or_else(|| lines.iter().find(|line| ERROR_PATTERN.is_match(line)));
+        match line {
             Some(line) => Failure::from_message(line, None),
             None => {
                 Failure::new(Group::ExitCode(exit_code), format!("the command exited with code {exit_code}"))
@@ -163,6 +171,18 @@ mod tests {
                <testcase name="b"><failure message="3 !== 1wildgate network: seed 2, save_late"/></testcase></testsuite>"#,
         );
         assert_eq!((failures[0].message.as_str(), &failures[0].group), ("2 !== 1", &failures[1].group));
+    }
+
+    #[test]
+    fn logged_timeout_does_not_hide_an_exception() {
+        for (output, expected) in [
+            ("request timed out\nAssertionError: charged twice", "AssertionError: charged twice"),
+            ("AssertionError: charged twice\nTimeoutError: other test", "AssertionError: charged twice"),
+            ("TimeoutError: retrying\nKeyError: 'ana'", "KeyError: 'ana'"),
+            ("Error: fetch failed\nError: Test timed out\n1 test failed", "Error: Test timed out"),
+        ] {
+            assert_eq!(KnownOutput::default().find_failure(output, 1).message, expected);
+        }
     }
 
     #[test]

@@ -24,6 +24,7 @@ mod shrink;
 mod test_command;
 
 use std::ffi::OsString;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -58,9 +59,9 @@ pub fn explore_app(
 ) -> LocalBoxFuture<'static, Result<Exploration>> {
     Box::pin(async move {
         let scenario = options.create_scenario()?;
-        output::create_directory(&options.report_dir)?;
         let runner =
             Runner::new(scenario, TestCommand::new(&options, command, create_command)?, options.run_timeout);
+        output::prepare_directory(&options.report_dir, options.network.scenario.as_deref().map(Path::new))?;
         let exploration = run_steps(&options, runner, &interruption).await?;
         exploration.write_files(&options.report_dir)?;
         Ok(exploration)
@@ -79,7 +80,8 @@ async fn run_steps(
     let schedules = list_schedules(options, &runner.scenario, &runner.profile);
     let schedule_count = schedules.len();
     let deadlines = SEARCH_SHARES.map(|share| start_time + time_limit.mul_f64(share));
-    let mut results = search::run_schedules(&runner, schedules, deadlines, &progress, interruption).await;
+    let (mut results, unchecked_count) =
+        search::run_schedules(&runner, schedules, deadlines, &progress, interruption).await;
     let searched_count = results.len();
     periodic::discard_uncontrolled_results(&mut results, &progress);
     results.insert(0, baseline);
@@ -95,6 +97,7 @@ async fn run_steps(
         duration_ms: start_time.elapsed().as_millis() as u64,
         schedule_count,
         searched_count,
+        unchecked_count,
         run_count: runner.get_run_count(),
         is_interrupted: interruption.is_cancelled(),
         failures,

@@ -5,7 +5,8 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use itertools::Itertools;
 use wildgate_report::create_report_directory;
-use wildgate_report::{ExploredFailure, FAILURES_FILE_NAME};
+use wildgate_report::{Exploration, ExploredFailure, FAILURES_FILE_NAME};
+use wildgate_scenario::Fault;
 
 use crate::run_result::{OUTPUT_FILE_NAME, RUN_LOG_NAME};
 use crate::runner::Runner;
@@ -14,25 +15,32 @@ use crate::shrink::ShrunkFailure;
 const RUN_FILE_NAMES: [&str; 5] =
     [OUTPUT_FILE_NAME, RUN_LOG_NAME, "report.html", "report.json", "trace.jsonl"];
 
-pub fn create_directory(directory: &Path) -> Result<()> {
+fn create_directory(directory: &Path) -> Result<()> {
     create_report_directory(directory)
         .with_context(|| format!("cannot use --report-dir {}", directory.display()))
 }
 
-/// Removes the files of an earlier exploration's failures, and no others.
-fn remove_earlier_failures(directory: &Path) -> Result<()> {
+/// Creates `directory` and removes the files of an earlier exploration, except one that is this one's `scenario_path`.
+pub fn prepare_directory(directory: &Path, scenario_path: Option<&Path>) -> Result<()> {
+    create_directory(directory)?;
+    let scenario_path = scenario_path.and_then(|path| path.canonicalize().ok());
     let list: serde_json::Value =
         serde_json::from_slice(&std::fs::read(directory.join(FAILURES_FILE_NAME)).unwrap_or_default())
             .unwrap_or_default();
     for number in 1..=list["failures"].as_array().map_or(0, Vec::len) {
         let run_directory = directory.join(format!("failure-{number}"));
-        wildgate_directory::data_dir::remove_file(&run_directory.with_extension("toml"))?;
+        let failure_path = run_directory.with_extension("toml");
+        if failure_path.canonicalize().ok() != scenario_path {
+            wildgate_directory::data_dir::remove_file(&failure_path)?;
+        }
         RUN_FILE_NAMES
             .iter()
             .try_for_each(|name| wildgate_directory::data_dir::remove_file(&run_directory.join(name)))?;
         wildgate_directory::data_dir::remove_empty_directory(&run_directory)?;
     }
-    Ok(())
+    Exploration::FILE_NAMES
+        .iter()
+        .try_for_each(|name| wildgate_directory::data_dir::remove_file(&directory.join(name)))
 }
 
 pub fn write_failures(
@@ -41,7 +49,6 @@ pub fn write_failures(
     failures: Vec<ShrunkFailure>,
 ) -> Result<Vec<ExploredFailure>> {
     create_directory(directory)?;
-    remove_earlier_failures(directory)?;
     let write_numbered = |(failure, number): (ShrunkFailure, usize)| {
         write_failure(runner, directory, &format!("failure-{number}"), failure)
             .with_context(|| format!("cannot write failure-{number} in {}", directory.display()))
@@ -59,6 +66,11 @@ fn write_failure(
     let scenario_path = directory.join(&scenario_file);
     let main_failure = result.find_failure(&shrunk.group).context("the run lacks its own failure")?;
     let other_failures = result.failures.iter().filter(|failure| failure.group != shrunk.group);
+    let mut faults = result.schedule.describe_faults()?;
+    // Every run has the faults of `--scenario`.
+    if faults.is_empty() {
+        faults.extend(runner.scenario.faults.iter().map(Fault::describe_effect));
+    }
     let failure = ExploredFailure {
         status: shrunk.status,
         message: main_failure.message.clone(),
@@ -67,7 +79,7 @@ fn write_failure(
             .map(|failure| failure.message.clone())
             .collect(),
         tests: result.failures.iter().filter_map(|failure| failure.test.clone()).collect(),
-        faults: result.schedule.describe_faults()?,
+        faults,
         initial_fault_count: shrunk.initial_fault_count,
         search_run_count: shrunk.search_run_count,
         replay_count: shrunk.replay_count,
@@ -83,7 +95,8 @@ fn write_failure(
         .map(|text| format!("# {}\n", text.replace(char::is_control, " ")));
     std::fs::write(scenario_path, comments.concat() + &result.schedule.format_scenario(&runner.scenario)?)?;
     create_report_directory(&directory.join(name))?;
-    for file_name in RUN_FILE_NAMES {
+    // A run that was ended at its timeout may have no trace.
+    for file_name in RUN_FILE_NAMES.into_iter().filter(|name| result.directory.path().join(name).exists()) {
         std::fs::copy(result.directory.path().join(file_name), directory.join(name).join(file_name))?;
     }
     Ok(failure)

@@ -28,6 +28,7 @@ pub struct RunResult {
     /// Has the command's output and the reports of `wildgate run`.
     pub directory: Rc<TempDir>,
     pub command_exit_code: i32,
+    pub is_trace_complete: bool,
     /// The part of `duration` that neither the faults nor a correct app's backoff can explain.
     pub excess_duration: Duration,
 }
@@ -48,7 +49,14 @@ impl RunResult {
 struct RunReport {
     command_exit_code: i32,
     finding_counts: BTreeMap<String, u64>,
+    unchecked_request_count: u64,
     checks: Vec<Check>,
+}
+
+pub struct RunOutcome {
+    pub failures: Vec<Failure>,
+    pub command_exit_code: i32,
+    pub is_trace_complete: bool,
 }
 
 #[derive(Deserialize)]
@@ -67,18 +75,22 @@ pub fn quote_output(path: &Path) -> String {
     read_text(path).lines().tail(QUOTED_LINE_COUNT).join("\n")
 }
 
-/// Also returns the command's exit code. `hang` is the message for a command that was ended at its timeout.
+/// `hang` is the message for a command that was ended at its timeout.
 pub fn read_failures(
     directory: &Path,
     known_output: &KnownOutput,
     hang: Option<String>,
-) -> Result<(Vec<Failure>, i32)> {
+) -> Result<RunOutcome> {
     let Ok(report) = serde_json::from_str::<RunReport>(&read_text(&directory.join("report.json"))) else {
         bail!(
             "`wildgate run` wrote no report; its output ends with:\n{}",
             quote_output(&directory.join(RUN_LOG_NAME))
         );
     };
+    // The command then fails whatever the app does.
+    if let Some(check) = report.checks.iter().find(|check| check.name == "supervisor") {
+        bail!("its supervisor failed: {}", check.detail);
+    }
     let exit_code = report.command_exit_code;
     let mut failures = match hang {
         Some(message) => vec![Failure::new(Group::Timeout, message)],
@@ -100,5 +112,9 @@ pub fn read_failures(
         }
     }
     failures.sort_by(|left, right| left.group.cmp(&right.group));
-    Ok((failures, exit_code))
+    Ok(RunOutcome {
+        failures,
+        command_exit_code: exit_code,
+        is_trace_complete: report.unchecked_request_count == 0,
+    })
 }

@@ -14,7 +14,7 @@ use wildgate_types::BeaconMode;
 use crate::failure::KnownOutput;
 use crate::profile::Profile;
 use crate::run_permits::RunPermits;
-use crate::run_result::{RunResult, read_failures};
+use crate::run_result::{RunOutcome, RunResult, read_failures};
 use crate::schedule::Schedule;
 use crate::test_command::TestCommand;
 
@@ -108,7 +108,8 @@ impl Runner {
         let Some(exit) = exit else { return Ok(None) };
         self.run_count.set(self.run_count.get() + 1);
         let hang = exit.is_err().then(|| format!("the command did not end within {} s", timeout.as_secs()));
-        let (failures, command_exit_code) = read_failures(directory.path(), &self.known_output, hang)?;
+        let RunOutcome { failures, command_exit_code, is_trace_complete } =
+            read_failures(directory.path(), &self.known_output, hang)?;
         let duration = start_time.elapsed();
         if command_exit_code == 0 && !schedule.has_long_delay() {
             self.permits.record_duration(duration);
@@ -121,6 +122,7 @@ impl Runner {
             duration,
             directory: directory.into(),
             command_exit_code,
+            is_trace_complete,
             excess_duration: duration.saturating_sub(explained_duration),
         }))
     }

@@ -78,6 +78,13 @@ impl Schedule {
         self.get_max_delay() >= MIN_LONG_DELAY
     }
 
+    /// The faults without a long delay, if it has both kinds.
+    pub fn remove_long_faults(&self) -> Option<Self> {
+        let faults = self.faults.iter().filter(|fault| get_delay(fault) < MIN_LONG_DELAY).cloned();
+        Some(self.replace_faults(faults))
+            .filter(|schedule| self.has_long_delay() && !schedule.faults.is_empty())
+    }
+
     /// Whether the faults cost a correct app so little time that they cannot explain a test's timeout.
     pub fn is_mild(&self) -> bool {
         let costly_faults = Vec::from_iter(self.faults.iter().filter(|fault| !is_free(fault)));

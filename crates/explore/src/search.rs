@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use anyhow::{Result, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::Instant;
@@ -39,7 +40,28 @@ pub async fn run_until<T>(
     }
 }
 
-/// Starts the schedules in their order. Returns the runs that have ended by `deadline`, without those that could not run.
+/// Fails unless the run has a failure or was checked completely. `None` if `stop` has ended it.
+async fn run_checked_schedule(
+    runner: &Runner,
+    schedule: &Schedule,
+    stop: &CancellationToken,
+) -> Result<Option<RunResult>> {
+    let run_once = async |is_alone| {
+        let result = runner.run_schedule(schedule, RunOptions { test: None, is_alone }, stop).await?;
+        ensure!(
+            result.as_ref().is_none_or(|result| result.is_trace_complete || !result.failures.is_empty()),
+            "a part of its trace was lost"
+        );
+        Ok(result)
+    };
+    match run_once(false).await {
+        // The other runs may have exhausted a limit of the machine.
+        Err(error) => run_once(true).await?.map(Some).ok_or(error),
+        result => result,
+    }
+}
+
+/// Starts the schedules in their order. Returns the runs that have ended by `deadline`, and the count of those without a result.
 /// They have that order too, so that their durations do not decide which of equally simple schedules is reported.
 /// From `early_deadline` on, it ends as soon as there is a failure to shrink.
 pub async fn run_schedules(
@@ -48,14 +70,13 @@ pub async fn run_schedules(
     [early_deadline, deadline]: [Instant; 2],
     progress: &Progress,
     interruption: &CancellationToken,
-) -> Vec<RunResult> {
+) -> (Vec<RunResult>, usize) {
     progress.start_step("schedules to search", schedules.len());
     run_until(deadline, interruption, async |stop| {
-        let runs =
-            schedules.iter().map(|schedule| runner.run_schedule(schedule, RunOptions::default(), stop));
+        let runs = schedules.iter().map(|schedule| run_checked_schedule(runner, schedule, stop));
         let (mut runs, mut results) = (FuturesUnordered::from_iter(runs), Vec::new());
         let mut seen_groups = BTreeSet::new();
-        let mut has_failure = false;
+        let (mut has_failure, mut unchecked_count) = (false, 0);
         loop {
             let result = tokio::select! {
                 result = runs.next() => result,
@@ -66,8 +87,10 @@ pub async fn run_schedules(
             };
             let Some(result) = result else { break };
             // One failed launch, as on an overloaded machine, must not discard the other results.
-            let result =
-                result.inspect_err(|error| progress.print_line(format_args!("a run was skipped: {error:#}")));
+            if let Err(error) = &result {
+                progress.print_line(format_args!("a run has no result: {error:#}"));
+                unchecked_count += 1;
+            }
             let Ok(Some(result)) = result else { continue };
             for failure in &result.failures {
                 has_failure |= failure.group != Group::Timeout || !result.is_timeout_explained();
@@ -80,27 +103,31 @@ pub async fn run_schedules(
         }
         results
             .sort_by_cached_key(|result| schedules.iter().position(|schedule| *schedule == result.schedule));
-        results
+        (results, unchecked_count)
     })
     .await
 }
 
 /// In the order of `Group`. Each type of fault has its own group of timeouts, since a timeout's message tells no cause.
+/// The timeouts under long delays are one further group, so that they explain no other.
 pub fn group_failures(results: Vec<RunResult>) -> Vec<FailureGroup> {
     let mut groups = BTreeMap::<_, FailureGroup>::new();
     for result in results {
         for group in BTreeSet::from_iter(result.failures.iter().map(|failure| &failure.group)) {
+            let is_short_timeout = *group == Group::Timeout && !result.schedule.has_long_delay();
             let fault_type = match &result.schedule.faults[..] {
-                [fault] if *group == Group::Timeout && !result.schedule.has_long_delay() => {
-                    Some(fault.fault_type.to_string())
-                }
+                [fault] if is_short_timeout => Some(fault.fault_type.to_string()),
                 _ => None,
             };
             let new_group = || FailureGroup { group: group.clone(), results: Vec::new() };
-            groups.entry((group.clone(), fault_type)).or_insert_with(new_group).results.push(result.clone());
+            groups
+                .entry((group.clone(), fault_type, is_short_timeout))
+                .or_insert_with(new_group)
+                .results
+                .push(result.clone());
         }
     }
-    for ((group, fault_type), FailureGroup { results, .. }) in &mut groups {
+    for ((group, fault_type, _), FailureGroup { results, .. }) in &mut groups {
         results.sort_by_key(|result| result.schedule.rank_complexity());
         // Of the timeouts under long delays, the one that its delay explains least is most likely a hang.
         if *group == Group::Timeout && fault_type.is_none() {

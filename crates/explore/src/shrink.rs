@@ -31,6 +31,8 @@ pub struct ShrunkFailure {
     pub result: RunResult,
     /// Further runs of the search with this failure.
     alternatives: Vec<RunResult>,
+    /// For a timeout that long delays explain: the search's schedules without them, which may hang the app too.
+    short_schedules: Vec<Schedule>,
     /// The test that the replays have selected.
     pub test: Option<String>,
     pub search_run_count: usize,
@@ -43,10 +45,19 @@ pub struct ShrunkFailure {
 impl ShrunkFailure {
     fn new(FailureGroup { group, mut results }: FailureGroup) -> Self {
         let (run_count, result) = (results.len(), results.remove(0));
+        // The first result is the one that its delay explains least.
+        let is_explained = group == Group::Timeout && result.is_timeout_explained();
+        let explained_results = [&result].into_iter().chain(&results).filter(|_| is_explained);
+        let short_schedules =
+            Vec::from_iter(explained_results.filter_map(|result| result.schedule.remove_long_faults()));
         results.truncate(MAX_ALTERNATIVE_COUNT);
-        let is_timeout = group == Group::Timeout;
         Self {
-            status: if is_timeout { FailureStatus::Timeout } else { FailureStatus::Undecided },
+            status: if is_explained && short_schedules.is_empty() {
+                FailureStatus::Timeout
+            } else {
+                FailureStatus::default()
+            },
+            short_schedules,
             initial_fault_count: result.schedule.faults.len(),
             group,
             result,
@@ -81,10 +92,10 @@ pub async fn shrink_groups(
     progress: &Progress,
     interruption: &CancellationToken,
 ) -> Vec<ShrunkFailure> {
-    let is_explained_timeout =
-        |failure: &ShrunkFailure| failure.group == Group::Timeout && failure.result.is_timeout_explained();
-    let (mut failures, mut pending): (Vec<_>, Vec<_>) =
-        groups.into_iter().map(ShrunkFailure::new).partition(is_explained_timeout);
+    let (mut failures, mut pending): (Vec<_>, Vec<_>) = groups
+        .into_iter()
+        .map(ShrunkFailure::new)
+        .partition(|failure| failure.status == FailureStatus::Timeout);
     let mut remaining_count = options.max_shrinks;
     while !pending.is_empty()
         && remaining_count > 0
@@ -111,7 +122,8 @@ pub async fn shrink_groups(
         .await;
         for failure in selected {
             let is_same = |other: &ShrunkFailure| {
-                other.explains(&failure) && other.result.schedule == failure.result.schedule
+                other.explains(&failure)
+                    && (failure.group == Group::Timeout || other.result.schedule == failure.result.schedule)
             };
             if !failures.iter().any(is_same) {
                 pending.retain(|other| !failure.explains(other));
@@ -142,6 +154,16 @@ macro_rules! finish_runs {
 impl Shrinker<'_> {
     /// `None` if it was stopped. `failure` is then as far as it has got.
     async fn shrink_failure(mut self) -> Result<Option<()>> {
+        if !self.failure.short_schedules.is_empty() {
+            let failed_runs =
+                finish_runs!(self.find_failed_runs(self.failure.short_schedules.iter().collect(), false));
+            let Some(result) = failed_runs.into_iter().min_by_key(|result| result.schedule.rank_complexity())
+            else {
+                self.failure.status = FailureStatus::Timeout;
+                return Ok(Some(()));
+            };
+            self.failure.result = result;
+        }
         let failures = &self.failure.result.failures;
         let failure = self.failure.result.find_failure(&self.failure.group);
         let test = failure.into_iter().chain(failures).find_map(|failure| failure.test.clone());
@@ -159,13 +181,10 @@ impl Shrinker<'_> {
                 if is_reproduced { FailureStatus::Reproduced } else { FailureStatus::NotReproduced };
         }
         if self.failure.failed_replay_count == 0 {
+            if is_timeout {
+                self.failure.status = FailureStatus::Timeout;
+            }
             return Ok(Some(()));
-        }
-        if is_timeout
-            && self.failure.failed_replay_count == self.failure.replay_count
-            && self.failure.result.schedule.is_mild()
-        {
-            self.failure.status = FailureStatus::Undecided;
         }
         let mut tested = Vec::new();
         while finish_runs!(self.simplify_schedule(&mut tested)) {}

@@ -60,8 +60,10 @@ impl TestCommand {
     pub fn format_repeat_command(&self, scenario_path: &str, test: Option<&str>) -> Result<String> {
         let test_command = self.build_test_command(Path::new(JUNIT_FILE_NAME), test);
         let test_words = Vec::from_iter(test_command.iter().map(|word| word.to_string_lossy()));
-        let run_words = ["wildgate", "run", "--scenario", scenario_path, "--fail-on-findings", "--"];
-        Ok(shlex::try_join(run_words.into_iter().chain(test_words.iter().map(AsRef::as_ref)))?)
+        let port_option = self.port.map(|port| format!("--port={port}"));
+        let run_words = ["wildgate", "run", "--scenario", scenario_path, "--fail-on-findings"];
+        let run_words = run_words.into_iter().chain(port_option.as_deref()).chain(["--"]);
+        Ok(shlex::try_join(run_words.chain(test_words.iter().map(AsRef::as_ref)))?)
     }
 
     pub fn build_run_command(

@@ -59,15 +59,15 @@ pub enum FindingName {
     Redraw,
     /// The app first sent a bet after a draw on its key was saved, while that draw was pending
     ///
-    /// It is only suspected if the bet may have arrived earlier or may be a retry, or if its key has several
-    /// draws and no `scope` is set. A lottery, whose draw names a round at least two after `next_draw_round`,
-    /// may take bets until that round is due.
+    /// It is only suspected if the bet may have arrived earlier or may be a retry, if its key has several
+    /// draws and no `scope` is set, or if only the bet has a pointer of `scope`. A lottery, whose draw names a
+    /// round at least two after `next_draw_round`, may take bets until that round is due.
     BetAfterDraw,
     /// The app took records, heights, draws or values from one validator or operator
     ///
     /// The app read no proof, and did not compare the answers of `f + 1` validators or two operators. It is
-    /// only suspected for a beacon round, whose signature the app may verify. It is reported once for each
-    /// key.
+    /// only suspected for a beacon round, whose signature the app may verify, and if enough nodes gave
+    /// different positions at different times. It is reported once for each key.
     UnverifiedRead,
     /// The app repeated a refused request many times before its `Retry-After` had passed
     ///

@@ -14,7 +14,7 @@ use crate::{Verdict, html};
 const FORMAT_VERSION: u32 = 1;
 pub const FAILURES_FILE_NAME: &str = "failures.json";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
 #[serde(rename_all = "snake_case")]
 pub enum FailureStatus {
     #[strum(to_string = "reproduced")]
@@ -23,6 +23,7 @@ pub enum FailureStatus {
     #[strum(to_string = "not reproduced")]
     NotReproduced,
     /// The time limit or `--max-shrinks` was reached first.
+    #[default]
     #[strum(to_string = "undecided")]
     Undecided,
     /// A test has timed out, and the faults' delays or the machine's load may explain that.
@@ -87,6 +88,8 @@ pub struct Exploration {
     pub schedule_count: usize,
     /// The schedules that ran within the time limit.
     pub searched_count: usize,
+    /// The schedules whose network did not start, or lost its supervisor or a part of its trace.
+    pub unchecked_count: usize,
     /// With the replays.
     pub run_count: usize,
     pub is_interrupted: bool,
@@ -94,9 +97,14 @@ pub struct Exploration {
 }
 
 impl Exploration {
+    pub const FILE_NAMES: [&str; 3] = [FAILURES_FILE_NAME, "junit.xml", "report.html"];
+
+    fn is_incomplete(&self) -> bool {
+        self.is_interrupted || self.searched_count == 0 || self.unchecked_count > 0
+    }
+
     pub fn get_verdict(&self) -> Verdict {
-        let is_incomplete = self.is_interrupted || self.searched_count == 0;
-        let least_verdict = if is_incomplete { Verdict::Inconclusive } else { Verdict::Passed };
+        let least_verdict = if self.is_incomplete() { Verdict::Inconclusive } else { Verdict::Passed };
         self.failures.iter().map(ExploredFailure::get_verdict).fold(least_verdict, Verdict::max)
     }
 
@@ -105,6 +113,7 @@ impl Exploration {
             self.failures.iter().filter(|failure| failure.status == FailureStatus::Reproduced).count();
         let remainder = match (self.is_interrupted, self.searched_count < self.schedule_count) {
             (true, _) => " The search was interrupted.",
+            (false, _) if self.unchecked_count > 0 => &format!(" {} had no result.", self.unchecked_count),
             (false, true) => " A higher --time-limit runs the others.",
             (false, false) => "",
         };
@@ -125,7 +134,7 @@ impl Exploration {
             case.set_classname("wildgate.explore");
             case
         };
-        let search_status = match self.is_interrupted || self.searched_count == 0 {
+        let search_status = match self.is_incomplete() {
             true => TestCaseStatus::non_success(NonSuccessKind::Error),
             false => TestCaseStatus::success(),
         };
@@ -150,12 +159,9 @@ impl Exploration {
 
     /// Writes `failures.json`, `junit.xml` and `report.html` into an existing directory.
     pub fn write_files(&self, report_directory: &Path) -> anyhow::Result<()> {
-        let files = [
-            (FAILURES_FILE_NAME, serde_json::to_string_pretty(self)?),
-            ("junit.xml", self.render_junit()?),
-            ("report.html", html::render_exploration(self)),
-        ];
-        files.into_iter().try_for_each(|(name, content)| {
+        let contents =
+            [serde_json::to_string_pretty(self)?, self.render_junit()?, html::render_exploration(self)];
+        Self::FILE_NAMES.into_iter().zip(contents).try_for_each(|(name, content)| {
             let path = report_directory.join(name);
             std::fs::write(&path, content).with_context(|| format!("cannot write {}", path.display()))
         })

@@ -53,6 +53,7 @@ impl Supervisor {
         let state = self.state.lock();
         Timeline {
             faults: self.add_selected_requests(state.fault_log.iter().cloned().collect()),
+            is_partial: !state.has_observed_launch,
             unfired_faults: state.plan.list_unfired(),
             upcoming_faults: state.plan.list_upcoming(),
             ..self.sampler.get().map(Sampler::get_timeline).unwrap_or_default()

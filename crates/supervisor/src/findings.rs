@@ -55,17 +55,23 @@ impl Supervisor {
         (list, has_undecided)
     }
 
-    /// The findings on each of `keys`, once none is undecided or `DECISION_TIMEOUT` has passed.
+    /// The findings on each of `keys`, once none is undecided or `DECISION_TIMEOUT` has passed. Without a collection, they
+    /// have an unchecked request.
     pub(crate) async fn wait_for_findings(&self, keys: &[Option<&str>], is_final: bool) -> Vec<FindingList> {
         if is_final {
             self.record_event(Event::AppExit);
         }
         let deadline = Instant::now() + DECISION_TIMEOUT;
         loop {
-            self.collect_trace().await;
-            let (lists, undecided): (Vec<_>, Vec<_>) =
+            // A machine that has just won an election collects only after its first commit.
+            let is_collected = self.collect_trace().await;
+            let (mut lists, undecided): (Vec<_>, Vec<_>) =
                 keys.iter().map(|key| self.list_findings(*key, is_final)).unzip();
-            if !undecided.contains(&true) || Instant::now() >= deadline {
+            if (is_collected && !undecided.contains(&true)) || Instant::now() >= deadline {
+                for list in lists.iter_mut().filter(|_| !is_collected) {
+                    list.unchecked_request_count += 1;
+                    list.unattributed_request_count += 1;
+                }
                 return lists;
             }
             sleep(DECISION_INTERVAL).await;

@@ -98,6 +98,8 @@ struct State {
     links: MachineLinks,
     /// The latest faults, with this machine's wall-clock times.
     fault_log: VecDeque<FaultRecord>,
+    /// Whether this process has had a plan before the network became ready. Otherwise `fault_log` may lack faults.
+    has_observed_launch: bool,
     is_history_stored: bool,
     /// The contents of `network.json`, to skip writes that change nothing.
     stored_descriptor: Option<NetworkDescriptor>,

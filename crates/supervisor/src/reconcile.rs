@@ -101,6 +101,7 @@ impl State {
 
     /// Logs the faults that started or ended since the last call.
     fn update_fault_log(&mut self) {
+        self.has_observed_launch |= self.replica.has_plan() && self.plan.ready_clock_ms.is_none();
         let now_ms = get_unix_time_ms();
         let mut started: BTreeMap<_, _> =
             self.plan.list_records().map(|record| (record.id, record)).collect();

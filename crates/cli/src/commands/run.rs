@@ -12,7 +12,7 @@ use wildgate_audit::{AuditReport, audit_run};
 use wildgate_control::{ConfirmedBlock, DataDir, LaunchedNetwork, StopSignals};
 use wildgate_node::process_limits::explain_process_limit;
 use wildgate_node::raise_descriptor_limit;
-use wildgate_report::{CheckKind, FailureLevel, Interruption, RunReport, Verdict};
+use wildgate_report::{Check, CheckKind, FailureLevel, Interruption, RunReport, Verdict};
 use wildgate_types::Height;
 
 use crate::arguments::{DataDirArguments, LaunchArguments};
@@ -26,9 +26,10 @@ use crate::user_command::{CommandOutcome, convert_signal, run_user_command};
 
 /// After a stop signal, a CI runner waits only a few seconds before it sends SIGKILL.
 const INTERRUPTED_STEP_TIMEOUT: Duration = Duration::from_millis(500);
-/// The network broke a promise, or its supervisor failed.
+const REPORT_CHECK_NAME: &str = "report";
+/// The network broke a promise, its supervisor failed, or a report could not be written.
 const FAILURE_EXIT_CODE: u8 = 1;
-/// With `--fail-on-inconclusive`. The audit uses 1 and 2.
+/// With `--fail-on-inconclusive`, or with `--fail-on-findings` and an incomplete trace. The audit uses 1 and 2.
 pub(super) const INCONCLUSIVE_EXIT_CODE: u8 = 3;
 /// With `--fail-on-findings`.
 pub(super) const FINDINGS_EXIT_CODE: u8 = 4;
@@ -96,10 +97,13 @@ pub async fn run_with_network(mut arguments: Arguments) -> Result<ExitCode> {
         && report.checks.iter().all(|check| check.name != SUPERVISOR_CHECK_NAME)
     {
         report.add_check(check_supervisor("the network did not stop cleanly", &error));
-        write_reports(&report, arguments.report_dir.as_deref());
+        write_reports(&mut report, arguments.report_dir.as_deref());
         if report.command_exit_code == 0 {
             exit_code = FAILURE_EXIT_CODE;
         }
+    }
+    if exit_code == 0 && report.checks.iter().any(|check| check.name == REPORT_CHECK_NAME) {
+        exit_code = FAILURE_EXIT_CODE;
     }
     let exit_code = stop_signal.map_or(exit_code, |signal| convert_signal(signal.as_raw()));
     print_verdict(&report, exit_code);
@@ -152,8 +156,10 @@ async fn run_and_audit(
         stop_signal.map(Signal::as_raw).filter(|signal| convert_signal(*signal) == command_exit_code);
     let interruption = (interruption.or(fatal_signal.map(Interruption::Signal)))
         .or((snapshot.is_stopped && command_exit_code != 0).then_some(Interruption::NetworkStopped));
-    let report_directory =
-        arguments.report_dir.as_deref().map(recreate_report_directory).and_then(print_if_failed);
+    let mut report_check = None;
+    let report_directory = arguments.report_dir.as_deref().and_then(|directory| {
+        recreate_report_directory(directory).map_err(|error| report_check = Some(check_report(&error))).ok()
+    });
     let control = Some(network.get_control()).filter(|_| !snapshot.is_stopped);
     let mut failed_tests = Vec::new();
     if let Some((control, directory)) = control.zip(report_directory) {
@@ -162,7 +168,7 @@ async fn run_and_audit(
             result = write_file => result,
             () = wait_for_interruption(signals, &mut stop_signal) => Err(anyhow!("a signal interrupted the run before trace.jsonl was complete")),
         };
-        failed_tests = print_if_failed(result).unwrap_or_default();
+        failed_tests = result.map_err(|error| report_check = Some(check_report(&error))).unwrap_or_default();
     }
     let is_read_only = initial_record_count > 0
         && audit.as_ref().is_ok_and(|audit| audit.record_count <= initial_record_count);
@@ -172,6 +178,7 @@ async fn run_and_audit(
     };
     let (report, exit_code) = report_run(
         arguments,
+        report_check,
         &FinishedRun {
             data_dir: network.get_data_dir(),
             is_resumed: arguments.is_resumed,
@@ -222,7 +229,11 @@ async fn audit_network(
 }
 
 /// Prints the audit and writes the reports. Returns the report and the exit code of the run.
-fn report_run(arguments: &Arguments, run: &FinishedRun) -> Result<(RunReport, u8)> {
+fn report_run(
+    arguments: &Arguments,
+    report_check: Option<Check>,
+    run: &FinishedRun,
+) -> Result<(RunReport, u8)> {
     let audit_exit_code = match run.audit {
         Ok(audit) => {
             // The run knows more about the app than its log shows.
@@ -234,26 +245,44 @@ fn report_run(arguments: &Arguments, run: &FinishedRun) -> Result<(RunReport, u8
             2
         }
     };
-    let report = create_report(run)?;
+    let mut report = create_report(run)?;
+    let may_lack_findings = arguments.fail_on_findings.is_some() && run.findings.unchecked_request_count > 0;
     let has_failed_check = report.checks.iter().any(|check| check.verdict == Verdict::Failed);
     let exit_code = match report.verdict {
         _ if run.command_exit_code != 0 => run.command_exit_code,
         Verdict::Failed if has_failed_check => FAILURE_EXIT_CODE,
         Verdict::Failed => FINDINGS_EXIT_CODE,
-        Verdict::Inconclusive if audit_exit_code == 0 && arguments.fail_on_inconclusive => {
+        Verdict::Inconclusive
+            if audit_exit_code == 0 && (arguments.fail_on_inconclusive || may_lack_findings) =>
+        {
             INCONCLUSIVE_EXIT_CODE
         }
         Verdict::Inconclusive | Verdict::Passed => audit_exit_code,
     };
-    write_reports(&report, run.report_directory);
+    report_check.into_iter().for_each(|check| report.add_check(check));
+    write_reports(&mut report, run.report_directory);
     Ok((report, exit_code))
 }
 
-fn write_reports(report: &RunReport, report_directory: Option<&Path>) {
-    if let Some(report_dir) = report_directory
-        && print_if_failed(report.write_files(report_dir)).is_some()
-    {
-        print_diagnostic(format_args!("wildgate: report at {}", report_dir.join("report.html").display()));
+/// Prints `error`, which concerns a file in `--report-dir`.
+fn check_report(error: &anyhow::Error) -> Check {
+    crate::print_error(format!("{error:#}"));
+    Check::new(
+        CheckKind::Process,
+        REPORT_CHECK_NAME,
+        Verdict::Failed,
+        "a requested file could not be written",
+    )
+    .with_reason("A file in --report-dir could not be written")
+}
+
+fn write_reports(report: &mut RunReport, report_directory: Option<&Path>) {
+    let Some(report_dir) = report_directory else { return };
+    match report.write_files(report_dir) {
+        Ok(()) => {
+            print_diagnostic(format_args!("wildgate: report at {}", report_dir.join("report.html").display()))
+        }
+        Err(error) => report.add_check(check_report(&error)),
     }
 }
 

@@ -2,6 +2,7 @@
 //! others. It is suspected for a beacon round, whose signature the app may check itself.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -22,10 +23,17 @@ const OPERATOR_THRESHOLD: usize = 2;
 /// The key in a read's filter, the node that answered it, and its resource. One checked read covers its whole class.
 type ReadClass = (Option<SmolStr>, Node, Route);
 
+struct Answer {
+    time_us: u64,
+    positions: Option<Range<u64>>,
+}
+
 #[derive(Default)]
 pub(super) struct DirectReads {
-    /// By `is_operator` and the hash of a round or of a target's content: the last answer's time, and the nodes that gave one.
-    answers: HashMap<(bool, u64), (u64, BTreeSet<Node>)>,
+    /// By `is_operator` and the hash of a round or of a target's content: the last answer's time, and that of each node.
+    answers: HashMap<(bool, u64), (u64, BTreeMap<Node, Answer>)>,
+    /// The classes for which enough nodes have answered, but with other positions and at other times.
+    possibly_compared: BTreeSet<ReadClass>,
     /// The time of the last read of each node's latest round.
     latest_reads: BTreeMap<Node, u64>,
     /// The first read of each class with its time; `None` once the app has checked one, by a comparison or by a proof.
@@ -57,11 +65,22 @@ impl DirectReads {
         });
         let content_hash =
             end.and_then(|end| end.response.round).map_or_else(|| exchange.hash_read_content(), hash_value);
-        let (answer_us, nodes) = self.answers.entry((is_operator(node), content_hash)).or_default();
+        let (answer_us, answers) = self.answers.entry((is_operator(node), content_hash)).or_default();
         *answer_us = time_us;
-        nodes.extend(concurrent.map(|(other, _)| *other).chain([node]));
+        let positions = end.and_then(|end| end.response.positions.clone());
+        let create_answer = |node| (node, Answer { time_us, positions: positions.clone() });
+        answers.extend(concurrent.map(|(other, _)| *other).chain([node]).map(create_answer));
+        let is_comparable = |answer: &Answer| {
+            answer.positions == positions || answer.time_us.abs_diff(time_us) < COMPARISON_TIME_US
+        };
+        let nodes =
+            Vec::from_iter(answers.iter().filter(|(_, answer)| is_comparable(answer)).map(|(node, _)| *node));
         let threshold =
             if is_operator(node) { OPERATOR_THRESHOLD } else { usize::from(context.fault_limit) + 1 };
+        if nodes.len() < threshold && answers.len() >= threshold {
+            self.possibly_compared
+                .extend(answers.keys().map(|node| (target.get_key().clone(), *node, resource)));
+        }
         if nodes.len() >= threshold || resource == Route::Proof {
             self.first_reads
                 .extend(nodes.iter().map(|node| ((target.get_key().clone(), *node, resource), None)));
@@ -79,18 +98,24 @@ impl DirectReads {
     /// One for each role and each key in a read's filter. No fault provokes it.
     pub fn report_findings(&self, report: &mut Report) {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for ((key, node, resource), read) in &self.first_reads {
+        for (class @ (key, node, resource), read) in &self.first_reads {
             let has_proof = matches!(resource, Route::Records | Route::Draws)
                 && self.first_reads.contains_key(&(None, *node, Route::Proof));
-            if let Some(read) = read.as_ref().filter(|_| !has_proof) {
-                groups.entry((is_operator(*node), key.as_deref())).or_default().push(read);
+            if let Some((time_us, read)) = read.as_ref().filter(|_| !has_proof) {
+                let may_be_compared = self.possibly_compared.contains(class);
+                groups.entry((is_operator(*node), key.as_deref())).or_default().push((
+                    time_us,
+                    read,
+                    may_be_compared,
+                ));
             }
         }
         let name = FindingName::UnverifiedRead;
         for ((_, key), reads) in groups {
-            let first =
-                reads.iter().min_by_key(|(time_us, read)| (read.target.route == Route::Round, *time_us));
-            let Some((time_us, read)) = first else { continue };
+            let first = reads.iter().min_by_key(|(time_us, read, may_be_compared)| {
+                (read.target.route == Route::Round, *may_be_compared, *time_us)
+            });
+            let Some(&(time_us, read, may_be_compared)) = first else { continue };
             if !report.is_final && report.now_us < time_us.saturating_add(COMPARISON_TIME_US) {
                 report.add_undecided(name, key);
                 continue;
@@ -102,8 +127,11 @@ impl DirectReads {
                 .any(|gap| gap.cause == GapCause::LostEntries && gap.times_us.end > *time_us);
             let round_fact = (read.target.route == Route::Round)
                 .then_some("whether the app verifies the round's signature itself");
-            report.add_finding((name, round_fact.or(has_gap.then_some(MISSING_ENTRIES))), key, |context| {
-                let others = match BTreeSet::from_iter(reads.iter().map(|(_, read)| read.node)).len() - 1 {
+            let comparison_fact =
+                may_be_compared.then_some("whether the app compares answers that it got at different times");
+            let open_fact = round_fact.or(comparison_fact).or(has_gap.then_some(MISSING_ENTRIES));
+            report.add_finding((name, open_fact), key, |context| {
+                let others = match BTreeSet::from_iter(reads.iter().map(|(_, read, _)| read.node)).len() - 1 {
                     0 => String::new(),
                     count => format!("; it trusted {count} more in the same way"),
                 };

@@ -130,6 +130,28 @@ fn delayed_receipt_separates_a_timely_bet_from_one_that_follows_the_receipt() {
 }
 
 #[test]
+fn delayed_receipt_hides_no_bet_that_follows_the_commit() {
+    for (receipt_delay_ms, delay_ms) in [(100, 30), (4_000, 800)] {
+        let mut trace = Trace::new();
+        let sent = trace.send_write(None, &[create_draw("a", 2)]);
+        let receipt = trace.commit_write(sent);
+        trace.add_entry(GATEWAY, Event::Saved { request: sent.1, receipt, receipt_delay_ms });
+        trace.advance_time(delay_ms);
+        save_changed_bet(&mut trace, |request| request.max_age_us = 20_000);
+        trace.answer_request(sent, Some(receipt));
+        assert_eq!(trace.finish_app(), list_late_bet(Some(Proven)), "{receipt_delay_ms}");
+    }
+}
+
+#[test]
+fn bet_after_a_draw_without_the_pointer_of_scope_is_suspected() {
+    let mut trace = Trace::with_settings(json!({"scope": "/hand"}));
+    trace.save_record(create_draw("a", 2));
+    trace.save_record(create_bet("t", json!({"hand": 2})));
+    assert_eq!(trace.exit_app(), list_late_bet(Some(Suspected)));
+}
+
+#[test]
 fn bet_that_waits_in_a_paused_gateway_until_the_draw_is_ready_is_suspected_without_its_arrival() {
     for (min_age_ms, max_age_ms, expected) in [
         (0, 200_000, Some(Suspected)),

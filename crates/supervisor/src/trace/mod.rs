@@ -185,11 +185,12 @@ impl Supervisor {
     }
 
     /// The coordinator consumes what the nodes have recorded before the call. It is cancel-safe.
-    pub(crate) async fn collect_trace(&self) {
+    /// Returns whether this machine is the coordinator.
+    pub(crate) async fn collect_trace(&self) -> bool {
         let state = &mut *self.trace.state.lock().await;
         if !self.is_controller() {
             self.environment.trace.drain_buffers();
-            return;
+            return false;
         }
         self.trace_faults(&mut state.traced_faults);
         for (time_us, event) in std::mem::take(&mut *self.trace.events.lock()) {
@@ -208,6 +209,7 @@ impl Supervisor {
             let selection_count = collected.selection_counts.get(&record.id).copied().unwrap_or_default();
             record.request_count = record.request_count.map(|count| count.max(selection_count));
         }
+        true
     }
 
     /// Consumes one page of each machine whose watermark is before `end_us`.

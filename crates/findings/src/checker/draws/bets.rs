@@ -6,6 +6,7 @@ use wildgate_trace::{GapCause, RecordSummary};
 
 use super::logged_record::LoggedRecord;
 use super::saved_draw::SavedDraw;
+use super::scopes::identify_scope;
 use crate::FindingName;
 use crate::checker::ARRIVAL_TOLERANCE_US;
 use crate::checker::attempts::{AttemptTable, FirstAttempt, SavedWrite};
@@ -43,9 +44,15 @@ fn check_attempt(FirstAttempt { arrival, seen_height }: FirstAttempt, draw: &Sav
             || (!is_pending
                 && arrival.earliest_us.saturating_add(ARRIVAL_TOLERANCE_US) >= readiness.time.latest_us)
     });
-    if is_ready || (!has_seen_draw && arrival.latest_us <= draw.get_closing_time().earliest_us) {
+    let closing_time = draw.get_closing_time();
+    let is_after_closing = has_seen_draw || arrival.earliest_us > closing_time.latest_us;
+    // The margin decides only a bet that may precede the closing time.
+    let margin_us = if draw.is_scheduled { 0 } else { draw.get_receipt_margin().min(ARRIVAL_TOLERANCE_US) };
+    if is_ready
+        || (!is_after_closing && arrival.latest_us <= closing_time.earliest_us.saturating_add(margin_us))
+    {
         Timing::Timely
-    } else if is_pending && (has_seen_draw || arrival.earliest_us > draw.get_closing_time().latest_us) {
+    } else if is_pending && is_after_closing {
         Timing::Late
     } else {
         Timing::Uncertain
@@ -130,6 +137,9 @@ impl Bet {
             }
             Timing::Late if context.settings.scope.is_empty() && has_other_draw => Some(
                 "whether the bet and the draw belong to one hand, since their key may have several and no scope is set",
+            ),
+            Timing::Late if identify_scope(&self.record.decode_summary()) != draw.scope => Some(
+                "whether the bet and the draw belong to one hand, since the draw's data has no pointer of scope",
             ),
             Timing::Late => None,
         })

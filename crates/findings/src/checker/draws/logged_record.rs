@@ -25,8 +25,9 @@ enum Evidence {
 pub struct LoggedWrite {
     pub id: u64,
     pub height: u64,
-    /// `delay_receipt` moves it away from both a timely bet and one that follows the receipt.
     pub saved_time: Bounds,
+    /// Of a `delay_receipt`.
+    pub receipt_delay_ms: u32,
     pub operation: Option<SmolStr>,
     evidence: OnceLock<Evidence>,
 }
@@ -73,7 +74,8 @@ impl<'a> RecordLogger<'a> {
             Arc::new(LoggedWrite {
                 id: exchange.write_id,
                 height: receipt.height,
-                saved_time: self.commit_time.add_offset(i64::from(*receipt_delay_ms) * 500),
+                saved_time: self.commit_time,
+                receipt_delay_ms: *receipt_delay_ms,
                 operation: exchange.request.operation.clone(),
                 evidence: OnceLock::new(),
             })

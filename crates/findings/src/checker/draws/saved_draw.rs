@@ -132,14 +132,25 @@ impl SavedDraw {
         self.details.get_or_insert_with(|| Box::new(DrawDetails::new()))
     }
 
-    /// From this time it is saved and its round is due.
+    /// Half of a `delay_receipt`, which is away from both the commit and what follows the receipt.
+    pub fn get_receipt_margin(&self) -> u64 {
+        u64::from(self.record.write.receipt_delay_ms) * MILLISECOND_US / 2
+    }
+
+    /// From this time it has been saved for `margin_us` and its round is due.
+    fn compute_due_time(&self, margin_us: u64) -> u64 {
+        let saved_us = self.record.write.saved_time.latest_us.saturating_add(margin_us);
+        saved_us.max(self.round_due_us.map_or(0, NonZero::get))
+    }
+
+    /// From this time the app can expect the outcome.
     fn get_due_time(&self) -> u64 {
-        self.record.write.saved_time.latest_us.max(self.round_due_us.map_or(0, NonZero::get))
+        self.compute_due_time(self.get_receipt_margin())
     }
 
     /// From this time a bet is late: the draw is saved and, if it is scheduled, due.
     pub fn get_closing_time(&self) -> Bounds {
-        let due_us = self.get_due_time();
+        let due_us = self.compute_due_time(0);
         match self.is_scheduled {
             true => Bounds { earliest_us: due_us.saturating_sub(MILLISECOND_US), latest_us: due_us },
             false => self.record.write.saved_time,

@@ -2,7 +2,7 @@
 
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
-use wildgate_trace::RecordSummary;
+use wildgate_trace::{Fingerprint, RecordSummary, SmolStr};
 
 use crate::checker::hash_value;
 
@@ -13,10 +13,18 @@ const PENDING_US: u64 = u64::MAX;
 const MAX_IDLE_HISTORY_COUNT: usize = 1 << 17;
 const FORGOTTEN_BIT_COUNT: u64 = 1 << 25;
 
+fn hash_scope(key: &Option<SmolStr>, value_hash: Option<Fingerprint>) -> u64 {
+    hash_value((key, value_hash))
+}
+
 /// The records of one scope belong together, as the bets and the draw of one hand do.
 pub fn identify_scope(record: &RecordSummary) -> Option<u64> {
-    (record.key.is_some() || record.scope_hash.is_some())
-        .then(|| hash_value((&record.key, record.scope_hash)))
+    (record.key.is_some() || record.scope_hash.is_some()).then(|| hash_scope(&record.key, record.scope_hash))
+}
+
+/// For a record with a value at a pointer of `scope`: the scope of the records on its key that have none.
+pub fn identify_key_scope(record: &RecordSummary) -> Option<u64> {
+    (record.key.is_some() && record.scope_hash.is_some()).then(|| hash_scope(&record.key, None))
 }
 
 /// What outlasts the draws of a scope.

@@ -7,7 +7,7 @@ use wildgate_trace::RecordSummary;
 use super::bets::{Bet, BetTiming};
 use super::logged_record::RecordLogger;
 use super::saved_draw::{Readiness, SavedDraw};
-use super::scopes::identify_scope;
+use super::scopes::{identify_key_scope, identify_scope};
 use super::{DrawTable, RepeatedId, UnlocatedDraws};
 use crate::checker::ARRIVAL_TOLERANCE_US;
 use crate::checker::attempts::{AttemptTable, SavedWrite, hash_purpose};
@@ -92,6 +92,12 @@ impl DrawTable {
                 continue;
             }
             if let Some(scope) = scope.filter(|_| is_bet) {
+                self.add_bet(scope, record, &mut logger, attempts, context);
+            }
+            // A draw without a value at the pointers may belong to any hand of its key.
+            if let Some(scope) = is_bet.then(|| identify_key_scope(summary)).flatten()
+                && self.scopes.get_history(scope).is_none_or(|history| !history.has_overlap)
+            {
                 self.add_bet(scope, record, &mut logger, attempts, context);
             }
             if is_draw {

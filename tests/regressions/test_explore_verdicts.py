@@ -1,0 +1,162 @@
+"""The verdicts and reports of `wildgate explore`."""
+
+import json
+import os
+import shutil
+import socket
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness.conditions import require_setup
+from harness.processes import BINARY, run_process
+
+SHORT_SEARCH = ("--seed=1", "--runs=0", "--long-delay=0", "--jobs=4")
+APP_PRELUDE = """
+import http.client, json, os, random, shutil, signal, socket, sys, time
+from harness.connections import open_connection, send_request
+URL = os.environ["WILDGATE_URL"]
+
+def save_bet(idempotency_key="bet", key="table", timeout_s=60):
+    '''Returns the statuses of the attempts that failed.'''
+    body, statuses = {"records": [{"kind": "bet", "key": key, "data": 1}]}, []
+    headers = {"Idempotency-Key": idempotency_key} if idempotency_key else {}
+    while (status := send_request(URL, "/v1/records", body, headers, timeout_s=timeout_s).status) != 200:
+        statuses.append(status)
+        time.sleep(1 if status in (429, 503) else 0.05)
+    return statuses
+
+def count_run():
+    with open("runs", "ab", buffering=0) as file:
+        file.write(b".")
+        return file.tell()
+"""
+
+
+@pytest.fixture
+def explore_app(tmp_path):
+    def explore_app(source, *options, binary=BINARY, **environment):
+        """Returns the exit code and the content of failures.json, if it exists."""
+        (tmp_path / "app.py").write_text(APP_PRELUDE + source)
+        environment = os.environ | {"PYTHONPATH": str(Path(__file__).parent)} | environment
+        command = [binary, "explore", *options, "--", sys.executable, "app.py"]
+        result = run_process(*command, cwd=tmp_path, env=environment, timeout_s=400)
+        print(result.stdout, result.stderr)
+        path = tmp_path / "explore-report/failures.json"
+        return result.returncode, json.loads(path.read_text()) if path.exists() else None
+
+    return explore_app
+
+
+def test_logged_timeout_hides_no_failed_assertion(explore_app):
+    source = """
+if 504 in save_bet():
+    print("request timed out, retrying", flush=True)
+    raise AssertionError("charged twice")
+"""
+    exit_code, report = explore_app(source, *SHORT_SEARCH)
+    assert (exit_code, report["failures"][0]["message"]) == (4, "AssertionError: charged twice")
+
+
+def test_timeout_without_a_replay_is_undecided(explore_app):
+    exit_code, report = explore_app("if 504 in save_bet(): raise TimeoutError", *SHORT_SEARCH, "--max-shrinks=0")
+    assert (exit_code, report["failures"][0]["status"]) == (3, "undecided")
+
+
+def test_hang_of_two_short_faults_is_replayed_without_the_long_ones(explore_app):
+    source = """
+has_unknown_outcome = {0, 504} & {*save_bet("first"), *save_bet("second")}
+event_count = 0
+while event_count < 2:
+    try:
+        with open_connection(URL) as connection:
+            connection.request("GET", f"/v1/records/stream?from={event_count}")
+            response = connection.getresponse()
+            while response.status == 200 and event_count < 2 and (line := response.readline()):
+                event_count += line == b"\\n"
+    except (OSError, http.client.HTTPException):
+        time.sleep(0.05)
+        continue
+    if response.status == 200 and event_count < 2 and has_unknown_outcome:
+        raise TimeoutError
+    time.sleep(float(response.getheader("Retry-After", 0)))
+"""
+    exit_code, report = explore_app(source, "--seed=1", "--long-delay=0", "--jobs=4")
+    assert (exit_code, len(report["failures"][0]["faults"])) == (4, 2)
+    assert "TimeoutError" in report["failures"][0]["message"]
+
+
+def test_schedules_that_cannot_start_make_the_search_inconclusive(explore_app, tmp_path):
+    (tmp_path / "temporary").mkdir()
+    (tmp_path / "link").symlink_to("temporary")
+    source = "save_bet()\nif count_run() == 5:\n    os.remove('link')\n    open('link', 'w')"
+    exit_code, report = explore_app(source, *SHORT_SEARCH[:-1], "--jobs=1", TMPDIR=str(tmp_path / "link"))
+    assert (exit_code, report["searched_count"] > 0) == (3, True)
+    assert report["searched_count"] + report["unchecked_count"] == report["schedule_count"]
+
+
+def test_search_continues_after_a_reinstallation(explore_app, tmp_path):
+    binary = shutil.copy(BINARY, tmp_path / "wildgate")
+    shutil.copy(BINARY, tmp_path / "new")
+    source = "save_bet(None)\nif count_run() == 2: os.replace('new', 'wildgate')"
+    _, report = explore_app(source, *SHORT_SEARCH, "--max-shrinks=0", binary=binary)
+    assert report["searched_count"] == report["schedule_count"]
+
+
+def test_run_that_loses_its_supervisor_is_repeated(explore_app):
+    source = """
+save_bet()
+if count_run() == 3:
+    with open(os.environ["WILDGATE_DATA_DIR"] + "/network.json") as file:
+        os.kill(json.load(file)["supervisor_pid"], signal.SIGKILL)
+"""
+    exit_code, report = explore_app(source, *SHORT_SEARCH)
+    assert exit_code == 0
+    assert report["searched_count"] == report["schedule_count"]
+
+
+def test_failed_search_leaves_no_earlier_report_but_keeps_its_scenario(explore_app, tmp_path):
+    _, report = explore_app("save_bet(None)", *SHORT_SEARCH, "--max-shrinks=0")
+    require_setup(report["failures"], "the first search has no failure")
+    assert explore_app("sys.exit(1)", "--scenario=explore-report/failure-1.toml") == (1, None)
+    assert [path.name for path in (tmp_path / "explore-report").iterdir()] == ["failure-1.toml"]
+
+
+def test_failure_names_the_port_and_the_faults_of_the_scenario(explore_app, tmp_path):
+    (tmp_path / "base.toml").write_text('[[faults]]\ntype = "lose_response"\ncount = 1')
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port_option = f"--port={listener.getsockname()[1]}"
+    _, report = explore_app("save_bet(None)", port_option, "--scenario=base.toml", "--time-limit=1ms")
+    assert port_option in report["failures"][0]["repeat_command"]
+    assert ["lose_response" in fault for fault in report["failures"][0]["faults"]] == [True]
+
+
+@pytest.mark.open_bug("the search has passed", is_intermittent=True)
+def test_logged_timeout_hides_no_failure_without_an_exception(explore_app):
+    source = """
+if len(save_bet(timeout_s=1)) and time.monotonic() > START_TIME + 3:
+    sys.exit("request timed out, retrying\\nFAIL: charged twice")
+"""
+    exit_code, _ = explore_app("START_TIME = time.monotonic()" + source, "--seed=1", "--runs=0", "--long-delay=4s")
+    assert exit_code != 0, "the search has passed"
+
+
+@pytest.mark.open_bug("a correct app is blamed", is_intermittent=True)
+def test_delays_on_many_keys_explain_a_timeout(explore_app):
+    source = """
+deadline = time.monotonic() + 5
+for index in range(20):
+    save_bet(str(index), f"wallet/{index}")
+    if time.monotonic() > deadline:
+        raise TimeoutError
+"""
+    assert explore_app(source, *SHORT_SEARCH)[0] != 4, "a correct app is blamed"
+
+
+@pytest.mark.open_bug("a correct app is blamed", is_intermittent=True)
+def test_port_that_concurrent_runs_share_is_no_failure(explore_app):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+    source = f"time.sleep(random.random() / 2)\nwith socket.create_server(('127.0.0.1', {port})): save_bet()"
+    assert explore_app(source, "--runs=0", "--long-delay=4s", "--time-limit=80s")[0] != 4, "a correct app is blamed"
