@@ -8,6 +8,6 @@ verdict.
 **Fix.** It is prepared again after the command. A report that cannot be written gives an error message, and changes neither
 the verdict nor the exit code.
 
-**Cost.** A run can exit with 0 without its report.
+**Cost.** A run could exit with 0 without its report, [until that was fixed](run-passes-without-its-report.md).
 
 **Tests.** `test_cleaned_report_directory_fails_run`, `test_unusable_report_directory_keeps_the_verdict`.

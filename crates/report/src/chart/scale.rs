@@ -77,6 +77,13 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    #[should_panic(expected = "both values have one y")]
+    fn logarithmic_axis_separates_values_below_ten() {
+        let axis = ValueAxis::new(3_000.0, 2_000.0);
+        assert!(axis.compute_y(6.0) > axis.compute_y(10.0), "both values have one y");
+    }
+
     proptest! {
         #[test]
         fn scale_covers_the_value_within_a_factor_of_two_and_a_half(value in 1.0..1e9_f64) {

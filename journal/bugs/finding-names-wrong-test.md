@@ -1,0 +1,9 @@
+# A finding names a test that ran at another time
+
+Found by a model tester. The run named an earlier test, and `findings --trace` a later one.
+
+**Cause.** `TestRun::has_request` checks only a test's start, and `Context::find_test` only its end.
+
+**Open.** No fix has been tried. One function should check both.
+
+**Test.** `test_finding_names_no_test_that_ran_at_another_time`, an expected failure.

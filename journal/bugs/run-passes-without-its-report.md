@@ -1,0 +1,11 @@
+# `run` passed although it could not write its report
+
+Found by a model tester. The command replaced `--report-dir` with a file.
+
+**Cause.** [An earlier fix](cleaned-report-directory-fails-run.md) only printed the error.
+
+**Fix.** A failed check `report`, and exit code 1 if nothing else has failed. An unplanned exit of a node stays inconclusive.
+
+**Cost.** None.
+
+**Test.** `test_run_fails_if_its_report_cannot_be_written`.

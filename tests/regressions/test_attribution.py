@@ -1,0 +1,62 @@
+"""Which test a request, a fault or a finding belongs to."""
+
+import json
+import time
+
+import pytest
+
+from harness.conditions import require_setup
+from harness.processes import BINARY, run_process, run_tool
+from harness.records import BET
+
+# It exceeds the margin that a test's start has for the delay of its report.
+TEST_INTERVAL_S = 0.5
+
+
+def report_test(run, name, start_time, keys=("table",)):
+    """Returns the diagnostics of a failed test, as an SDK's fixture gets them."""
+    duration_ms = round((time.monotonic() - start_time) * 1000)
+    result = {"name": name, "keys": keys, "duration_ms": duration_ms, "is_failed": True}
+    return run.call_control("/v1/tests", result).require_body()
+
+
+@pytest.fixture
+def run(start_run):
+    return start_run(options=["--report-dir", "report"])
+
+
+@pytest.mark.open_bug("the finding names another test")
+@pytest.mark.parametrize("is_offline", [False, True])
+def test_finding_names_no_test_that_ran_at_another_time(run, tmp_path, is_offline):
+    report_test(run, "earlier", time.monotonic())
+    time.sleep(TEST_INTERVAL_S)
+    run.lose_receipt()
+    run.save_records(key="second")
+    time.sleep(TEST_INTERVAL_S)
+    report_test(run, "later", time.monotonic())
+    report = run.finish_run()
+    if is_offline:
+        report = json.loads(
+            run_process(BINARY, "findings", "--json", "--trace", tmp_path / "report/trace.jsonl").stdout
+        )
+    findings = require_setup(report["findings"] + report["suspected_findings"], "the run has no finding")
+    assert not any(finding.get("test") for finding in findings), "the finding names another test"
+
+
+@pytest.mark.open_bug("the test lacks its fault")
+def test_fault_on_the_second_key_of_a_write_belongs_to_its_test(run):
+    start_time = time.monotonic() - 30
+    run.lose_receipt([{"kind": "debit", "key": "wallet", "data": 5}, BET])
+    faults = report_test(run, "bet", start_time)["faults"]
+    assert any(fault["selected_requests"] for fault in faults), "the test lacks its fault"
+
+
+@pytest.mark.open_bug("the trace lacks the read")
+def test_trace_of_a_test_has_its_reads_by_key_prefix(run, tmp_path):
+    start_time = time.monotonic() - 30
+    run.save_records()
+    run.get_json("/v1/records?key_prefix=table")
+    report_test(run, "leaderboard", start_time)
+    run.finish_run()
+    output = run_tool(BINARY, "trace", "--trace", tmp_path / "report/trace.jsonl", "--test", "leaderboard")
+    assert "key_prefix" in output, "the trace lacks the read"
