@@ -1,5 +1,6 @@
 """The networks that the SDKs start or connect to, and the gateways that their clients read from."""
 
+import contextlib
 import os
 import queue
 import signal
@@ -10,7 +11,7 @@ import pytest
 
 import wildgate
 from harness.conditions import require_setup, wait_until
-from harness.processes import BINARY, start_process
+from harness.processes import BINARY, send_signal, start_process
 from harness.records import BET, DIE
 
 INTERRUPTED_APP = """
@@ -41,6 +42,18 @@ def test_client_of_a_control_url_with_a_host_name_fails_over(start_network):
         connection.client.timeout_s = 60
         connection.start_fault("gateway_crash", gateways=[0])
         assert connection.client.submit_records([BET])["first_position"] == 0
+
+
+@pytest.mark.open_bug("the client stayed on the paused gateway")
+def test_client_leaves_a_paused_gateway_within_a_short_timeout(start_network, stack):
+    network = start_network("gateways = 2")
+    client = wildgate.Client(network.get_url(), gateway_urls=network.descriptor["gateway_urls"], timeout_s=5)
+    send_signal([network.get_pid()], signal.SIGSTOP)
+    stack.callback(send_signal, [network.get_pid()], signal.SIGCONT)
+    receipt = None
+    with contextlib.suppress(wildgate.UnknownOutcomeError):
+        receipt = client.submit_records([BET])
+    assert receipt, "the client stayed on the paused gateway"
 
 
 @pytest.mark.needs("root", "nft")

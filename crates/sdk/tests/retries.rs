@@ -292,6 +292,8 @@ async fn a_batcher_stops_at_an_unresolved_request_and_returns_all_its_records() 
 async fn a_timeout_discards_the_idle_connections() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = Client::new(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+    // It allows three attempts, which is fewer than the idle connections.
+    let client = client.with_retry_timeout(Duration::from_secs(60));
     // Each connection answers one request, and then drops all bytes, as behind a NAT that has lost its state.
     let serve_connections = async |count| {
         let mut streams = Vec::new();
