@@ -26,3 +26,7 @@ when a quorum has the block and fewer have voted. `test_export_ignores_detected_
 
 So exit code 2 remains correct in one case: a quorum has the block, and fewer have a stored signature. That takes a power loss that tears the write of a vote, a validator that
 has the block without a vote, or logs that 0.5.0 wrote last. The logs then equal those of a network that confirmed the record and was rolled back.
+
+That makes the exit code right for these files, and does not show that no fix exists. An fsynced `receipt.bin` tells the two cases apart, for one more fsync in every write's latency.
+And with fewer than `quorum - f` stored votes, only more than `f` rollbacks could hide a receipt, which the guarantees exclude but the audit's tests do not. Neither was built: the
+first slows every write to spare one `up` after a rare power loss, and the second risks a wrong pass. So it is an open bug, with the expected failure `test_audit_passes_after_torn_votes`.

@@ -204,6 +204,8 @@ def test_audit_during_resume_reports_loss(start_network, tmp_path):
     (trace_path := tmp_path / "strace.log").touch()
     log_path = network.directory / "validators/3/chain.log"
     prefix = ["strace", "-D", "-f", "-E", "RAYON_NUM_THREADS=1", "-o", trace_path, "-P", log_path]
+    # strace compares the path as text, and the audit opens it below its descriptor of the directory.
+    prefix += [f"--trace-path=/proc/self/fd/{descriptor}/validators/3/chain.log" for descriptor in range(3, 32)]
     command = [*prefix, "-e", "inject=openat:signal=SIGSTOP:when=1", *network.build_command("audit")]
     with start_process(*command) as audit, kill_at_exit(audit.pid):
         require_setup(wait_until(lambda: "stopped by SIGSTOP" in trace_path.read_text(), 60), "the audit did not stop")

@@ -5,6 +5,7 @@ import random
 import shutil
 import struct
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -130,3 +131,51 @@ def test_rename_during_an_export_is_no_loss(stopped_network, tmp_path):
         errors = export.communicate()[1]
     assert export.returncode == 2, errors
     assert b"was renamed" in errors
+
+
+def test_rename_and_its_reversal_during_an_export_change_nothing(stopped_network, tmp_path):
+    expected_output = stopped_network.require_command("export", "-").encode()
+    command = stopped_network.build_command("export", "-")
+    with subprocess.Popen(command, bufsize=0, stdout=subprocess.PIPE, stderr=subprocess.PIPE, pipesize=4096) as export:
+        output = export.stdout.read(1)
+        renamed_directory = stopped_network.directory.rename(tmp_path / "renamed")
+        # The records exceed the pipe too, so the export has read shards and has not ended.
+        while b'"type":"record"' not in output and (chunk := export.stdout.read(100)):
+            output += chunk
+        renamed_directory.rename(stopped_network.directory)
+        remaining_output, errors = export.communicate()
+    assert export.returncode == 0, errors
+    assert output + remaining_output == expected_output
+
+
+def alter_secrets(path):
+    """Changes one hex digit of each secret key, so the file stays well-formed."""
+    content = json.loads(path.read_text())
+    keys = {name: f"{key[:20]}{int(key[20], 16) ^ 1:x}{key[21:]}" for name, key in content["keys"].items()}
+    path.write_text(json.dumps(content | {"keys": keys}))
+
+
+@pytest.mark.parametrize(
+    "damage_key", [alter_secrets, lambda path: path.write_text("{"), Path.unlink], ids=["digit", "syntax", "removal"]
+)
+def test_damaged_key_files_are_written_again(stopped_network, create_network, tmp_path, damage_key):
+    def read_keys(directory):
+        return {path.name: json.loads(path.read_text()) for path in directory.glob("keys/*")}
+
+    for name in ("validator-1", "gateway-0", "operator-2"):
+        damage_key(stopped_network.directory / f"keys/{name}.json")
+    stopped_network.assert_command("snapshot", tmp_path / "snapshot")
+    copy = create_network("copy")
+    copy.assert_launch("--from", tmp_path / "snapshot", "--seed", 1)
+    stopped_network.assert_launch()
+    assert read_keys(stopped_network.directory) == read_keys(copy.directory) == read_keys(FIXTURE / "data")
+    check_recovery(stopped_network, "validators", 1)
+
+
+@pytest.mark.open_bug("the machine does not start")
+def test_damaged_key_without_a_seed_stops_only_its_node(create_cluster):
+    cluster = create_cluster(4, has_namespaces=False)
+    cluster.init_network("validators = 16")
+    machine = cluster.machines[0]
+    min(machine.directory.glob("keys/validator-*.json")).write_text("{")
+    assert machine.boot_machine() is None, "the machine does not start"

@@ -195,6 +195,7 @@ def test_short_rollback_beside_stopped_gateway_machine(create_cluster):
     for path in cluster.machines[0].directory.glob("validators/*/chain.log"):
         os.truncate(path, find_commit_vote_end(path.read_bytes(), record_count=5))
     result = cluster.machines[0].run_command("audit", "--json")
+    assert result.returncode in (0, 2), result.stdout
     assert result.returncode == 2 or json.loads(result.stdout)["record_count"] == 5, "the audit lacks the last receipt"
 
 

@@ -3,6 +3,8 @@
 import json
 import os
 
+import pytest
+
 from harness.log_frames import (
     COMMIT_KIND,
     FILE_HEADER_BYTES,
@@ -23,7 +25,7 @@ def truncate_after_vote(path, record_count):
     os.truncate(path, end)
 
 
-def test_stored_votes_prove_the_last_commit(network, create_network, tmp_path):
+def lose_power_after_votes(network):
     """Each log ends at its vote for the last record's commit, and `receipt.bin` is from an earlier boot."""
     network.save_values(range(5))
     network.kill_nodes()
@@ -33,6 +35,22 @@ def test_stored_votes_prove_the_last_commit(network, create_network, tmp_path):
     for path in network.directory.glob("validators/*/chain.log"):
         truncate_after_vote(path, record_count=5)
 
+
+@pytest.mark.open_bug("the audit is inconclusive")
+def test_audit_passes_after_torn_votes(network):
+    """A quorum has the block that would commit the last record, and the power failed before two votes were written."""
+    lose_power_after_votes(network)
+    for path in network.directory.glob("validators/[01]/chain.log"):
+        content = path.read_bytes()
+        if content[offset := list_frame_offsets(content)[-2]] == VOTING_STATE_KIND:
+            os.truncate(path, offset)
+    result = network.run_command("audit")
+    assert result.returncode != 2, "the audit is inconclusive"
+    assert result.returncode == 0, result.stdout
+
+
+def test_stored_votes_prove_the_last_commit(network, create_network, tmp_path):
+    lose_power_after_votes(network)
     for arguments in (
         ["audit"],
         ["export", tmp_path / "log"],

@@ -6,7 +6,7 @@ use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use wildgate_control::lock::is_running;
 use wildgate_control::open_file::OpenFile;
 use wildgate_control::retention::RetentionIndex;
@@ -63,6 +63,7 @@ pub fn export_log(data_dir: &Path, output: &mut dyn Write) -> anyhow::Result<Aud
 
 /// The logs of a network whose audit has passed.
 pub(crate) struct AuditedLogs<'a> {
+    pub data_dir: &'a DataDir,
     pub committee: &'a Committee,
     pub logs: &'a dyn NetworkLogs,
     pub hostile_validators: &'a [ValidatorIndex],
@@ -82,12 +83,36 @@ fn audit_network(
     data_dir: &Path,
     start_height: Height,
     confirmed: Option<ConfirmedBlock>,
-    mut output: ExportWriter,
+    output: ExportWriter,
     read_logs: Option<ReadLogs>,
 ) -> anyhow::Result<AuditReport> {
     let descriptor = NetworkDescriptor::read_from(data_dir)?;
     let directory = OpenFile::new(File::open(data_dir)?, data_dir)?;
-    let data_dir = DataDir::new(data_dir)?;
+    // Sealed files are opened by their paths, so they would seem to be lost while the directory has another name.
+    let (link, path) = (directory.get_descriptor_link(), std::path::absolute(data_dir)?);
+    let result =
+        audit_directory(DataDir::new(&link)?, descriptor, start_height, confirmed, output, read_logs);
+    ensure!(
+        directory.is_at_path()?,
+        "{} was renamed or removed during the audit; repeat the command with its present path",
+        data_dir.display()
+    );
+    let expand_link = |text: &str| text.replace(&*link.to_string_lossy(), &path.to_string_lossy());
+    let mut report = result.map_err(|error| anyhow!(expand_link(&format!("{error:#}"))))?;
+    for text in report.notes.iter_mut().chain(report.promises.iter_mut().map(|result| &mut result.detail)) {
+        *text = expand_link(text);
+    }
+    Ok(report)
+}
+
+fn audit_directory(
+    data_dir: DataDir,
+    descriptor: NetworkDescriptor,
+    start_height: Height,
+    confirmed: Option<ConfirmedBlock>,
+    mut output: ExportWriter,
+    read_logs: Option<ReadLogs>,
+) -> anyhow::Result<AuditReport> {
     let _retention_lock = RetentionIndex::block_changes(&data_dir)?;
     let (genesis, index) = (data_dir.read_genesis()?, RetentionIndex::read_from(&data_dir)?);
     let network_id = genesis.compute_network_id();
@@ -100,7 +125,7 @@ fn audit_network(
     confirmations.extend(confirmed);
     let machines = fetch_confirmations(&descriptor)?;
     let remote_blocks = machines.iter().flatten().copied();
-    let result = AuditReport::collect_verdicts(&PROMISES, |report| {
+    AuditReport::collect_verdicts(&PROMISES, |report| {
         report.network_id = network_id;
         let committee = verify_genesis(genesis)?;
         let hostile = list_hostile_validators(&descriptor, &mut report.notes);
@@ -190,6 +215,7 @@ fn audit_network(
             && report.promises.iter().all(|result| result.verdict == Verdict::Passed)
         {
             read_logs(&AuditedLogs {
+                data_dir: &data_dir,
                 committee: &committee,
                 logs: logs.as_ref(),
                 hostile_validators: &hostile,
@@ -198,14 +224,7 @@ fn audit_network(
             })?;
         }
         Ok(())
-    });
-    // Sealed files are opened by their paths, so they would seem to be lost.
-    ensure!(
-        directory.is_at_path()?,
-        "{} was renamed or removed during the audit; repeat the command with its present path",
-        directory.get_path().display()
-    );
-    result
+    })
 }
 
 /// Verifies the blocks after `prefix` that `proof` commits.

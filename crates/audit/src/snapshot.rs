@@ -29,8 +29,8 @@ pub fn save_snapshot(data_dir: &Path, output: &mut dyn Write) -> Result<AuditRep
     check_copy(&directory, &read_history(&directory)?, descriptor.machines.len() == 1)?;
     audit_and_read(data_dir, &mut |audited| {
         // After the chain, so that the operators' files have every round that was signed before its last block.
-        let mut manifest = SnapshotManifest::read_directory(&directory)?;
-        manifest.read_prefixes(&directory, audited.start_height)?;
+        let mut manifest = SnapshotManifest::read_directory(audited.data_dir)?;
+        manifest.read_prefixes(audited.data_dir, audited.start_height)?;
         if descriptor.machines.len() > 1 || manifest.node_files.is_empty() {
             let mut node_files = fetch_node_files(&descriptor)?;
             node_files.retain(|remote| manifest.node_files.iter().all(|local| local.node != remote.node));

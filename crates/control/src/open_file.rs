@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, Metadata};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -30,6 +31,11 @@ impl OpenFile {
 
     pub fn get_path(&self) -> &Path {
         &self.path
+    }
+
+    /// A path that names this file after any rename, in this process and until `self` is dropped.
+    pub fn get_descriptor_link(&self) -> PathBuf {
+        format!("/proc/self/fd/{}", self.file.as_raw_fd()).into()
     }
 
     /// The link count cannot tell: a hard link keeps it above 0, and so does fuse-overlayfs.

@@ -199,6 +199,28 @@ impl Settings {
         KeyFile { format_version: FORMAT_VERSION, identity, keys }
     }
 
+    /// The key of `owner` in `genesis`, if it derives from the scenario's seed.
+    pub(crate) fn derive_seeded_key(&self, genesis: &Genesis, owner: Peer) -> Option<KeyFile> {
+        let key = self.derive_key(self.scenario.get_seed(), owner);
+        (genesis.get_transport_key(owner) == Some(key.keys.derive_transport_key())).then_some(key)
+    }
+
+    /// Writes each damaged or absent key file of this machine again, if its key derives from the seed.
+    pub fn repair_key_files(&self, data_dir: &DataDir) -> Result<()> {
+        let genesis = data_dir.read_genesis()?;
+        for owner in self.list_key_owners() {
+            let path = data_dir.get_key_path(owner);
+            if (self.needs_key(self.machine, owner) || is_present(&path)?)
+                && let Some(key) = self.derive_seeded_key(&genesis, owner)
+                && !KeyFile::read_from(&path).is_ok_and(|stored| stored == key)
+            {
+                tracing::warn!("the key file of {owner} is damaged or absent, and is written again");
+                write_json_durably(&path, &key)?;
+            }
+        }
+        Ok(())
+    }
+
     /// The keys of `generate_genesis`.
     pub(crate) fn generate_keys(&self) -> Vec<KeyFile> {
         self.list_key_owners().map(|identity| self.derive_key(self.key_seed, identity)).collect()

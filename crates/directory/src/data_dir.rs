@@ -36,7 +36,7 @@ pub const READABLE_DIRECTORY_MODE: u32 = 0o755;
 pub struct DataDir(PathBuf);
 
 /// The secret keys of one node, as stored in `keys/`.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyFile {
     pub format_version: u32,
     pub identity: Peer,

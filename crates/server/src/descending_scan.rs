@@ -209,7 +209,9 @@ mod tests {
                 (rng.random_range(0..keys.len() as u64), [1, 7, 1_000][rng.random_range(0..3)]);
             let is_match =
                 |&position: &u64| keys[position as usize].starts_with(prefix.as_deref().unwrap_or(""));
-            let (mut actual, mut next_position) = (Vec::new(), Some(from));
+            let (first_position, from) =
+                if rng.random_bool(0.2) { (LAST_POSITION.0, keys.len() as u64 - 1) } else { (from, from) };
+            let (mut actual, mut next_position) = (Vec::new(), Some(first_position));
             while let Some(position) = next_position {
                 let page = read_page(&reader, prefix.as_deref(), position, limit).await;
                 assert!(

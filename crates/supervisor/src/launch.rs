@@ -171,6 +171,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     };
     let is_local =
         |identity: &Peer| addresses.get_machine(*identity, &plan.lasting) == addresses.settings.machine;
+    addresses.settings.repair_key_files(data_dir)?;
     let mut identities = Vec::new();
     for identity in addresses.settings.scenario.list_processes().filter(is_local) {
         // A replacement lacks the key of a gateway that its predecessor had adopted.

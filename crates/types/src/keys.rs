@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// The secrets of one node. Each role uses the keys that genesis lists for it.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeKeys {
     /// A validator's voting key, or an operator's threshold share.
     pub bls: SecretKey,

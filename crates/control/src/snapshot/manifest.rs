@@ -99,16 +99,17 @@ fn find_key(
     genesis: &Genesis,
     owner: Peer,
 ) -> Result<KeyFile> {
-    if let Some(path) = find_existing(machine_dirs.iter().map(|data_dir| data_dir.get_key_path(owner)))? {
-        return KeyFile::read_from(&path);
+    // A key file has no checksum, so its damage would be copied.
+    if let Some(key) = settings.derive_seeded_key(genesis, owner) {
+        return Ok(key);
     }
-    let key = settings.derive_key(settings.scenario.get_seed(), owner);
-    ensure!(
-        genesis.get_transport_key(owner) == Some(key.keys.derive_transport_key()),
-        "{} does not exist; for a network on several machines, set --data-dir to the directory that `wildgate init` wrote, or that of the command with --machines",
-        machine_dirs[0].get_key_path(owner).display()
-    );
-    Ok(key)
+    let path = find_existing(machine_dirs.iter().map(|data_dir| data_dir.get_key_path(owner)))?;
+    KeyFile::read_from(&path.with_context(|| {
+        format!(
+            "{} does not exist; for a network on several machines, set --data-dir to the directory that `wildgate init` wrote, or that of the command with --machines",
+            machine_dirs[0].get_key_path(owner).display()
+        )
+    })?)
 }
 
 fn read_settings_and_keys(machine_dirs: &[DataDir], genesis: &Genesis) -> Result<(Settings, Vec<KeyFile>)> {
