@@ -112,9 +112,10 @@ def run_case(driver, case):
     exchanges = [exchange for call in case["call"] for exchange in call.get("exchanges", [])]
     checker = CaseChecker()
     with serve_gateways(1 + max((exchange.get("gateway", 0) for exchange in exchanges), default=0)) as mock:
+        url = mock.urls[0].replace("//", f"//{case.get('url_credentials', '')}")
         # A client ignores a repeated URL.
-        gateway_urls = [f"{mock.urls[0]}/", *mock.urls[1:]]
-        send_line({"url": mock.urls[0], "gateway_urls": gateway_urls, "timeout_ms": 60_000, **case.get("client", {})})
+        gateway_urls = [f"{url}/", *mock.urls[1:]]
+        send_line({"url": url, "gateway_urls": gateway_urls, "timeout_ms": 60_000, **case.get("client", {})})
         for call in case["call"]:
             arguments = checker.substitute_key(call.get("arguments", {}))
             mock.responses.extend(map(create_response, call.get("exchanges", [])))

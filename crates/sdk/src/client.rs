@@ -131,7 +131,7 @@ impl Client {
 
     /// The URL that the next attempt uses.
     pub fn get_url(&self) -> &str {
-        &self.endpoint.pool.get_current().url
+        &self.endpoint.pool.get_current().request_url
     }
 
     async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {

@@ -68,7 +68,7 @@ impl HttpEndpoint {
     }
 
     pub fn build_request(&self, server: &Server, method: Method, path: &str) -> RequestBuilder {
-        let mut request = self.http.read().request(method, format!("{}{path}", server.url));
+        let mut request = self.http.read().request(method, format!("{}{path}", server.request_url));
         if let Some(token) = &self.token {
             request = request.bearer_auth(token.trim());
         }

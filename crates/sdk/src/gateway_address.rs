@@ -52,7 +52,7 @@ pub async fn locate_gateway(
             let message = format!(
                 "the network's gateway is not at {}; if its port is published under another number, \
                  set WILDGATE_URL to that address",
-                descriptor.gateway_url
+                crate::gateways::remove_credentials(&descriptor.gateway_url)
             );
             Err(anyhow::Error::from(error).context(message).into())
         }

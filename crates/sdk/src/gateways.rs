@@ -11,9 +11,18 @@ use crate::Error;
 /// While its gateway is stalled, a client asks the others for their heights once per interval.
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 
+/// Omits all before the last `@`, since an unescaped password can have any character.
+pub(crate) fn remove_credentials(url: &str) -> String {
+    let Some((prefix, address)) = url.rsplit_once('@') else { return url.to_owned() };
+    let scheme = ["http://", "https://"].into_iter().find(|scheme| prefix.starts_with(scheme));
+    format!("{}{address}", scheme.unwrap_or_default())
+}
+
 pub(crate) struct Server {
     pub index: usize,
+    /// For messages. See `remove_credentials`.
     pub url: String,
+    pub request_url: String,
     /// The highest height in its responses.
     height: AtomicU64,
     /// The highest of those that the app has been shown.
@@ -47,13 +56,14 @@ impl GatewayPool {
         let mut servers = Vec::<Server>::new();
         for url in std::iter::once(url).chain(other_urls) {
             if !reqwest::Url::parse(url).is_ok_and(|url| url.scheme() == "http" || url.scheme() == "https") {
-                return Err(Error::Url(url.to_owned()));
+                return Err(Error::Url(remove_credentials(url)));
             }
             let url = url.trim_end_matches('/');
-            if servers.iter().all(|server| server.url != url) {
+            if servers.iter().all(|server| server.request_url != url) {
                 servers.push(Server {
                     index: servers.len(),
-                    url: url.to_owned(),
+                    url: remove_credentials(url),
+                    request_url: url.to_owned(),
                     height: 0.into(),
                     seen_height: 0.into(),
                 });

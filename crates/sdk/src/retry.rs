@@ -6,7 +6,7 @@ use tokio::time::Instant;
 
 use crate::Error;
 use crate::endpoint::HttpEndpoint;
-use crate::gateways::Server;
+use crate::gateways::{Server, remove_credentials};
 
 pub(crate) const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 pub(crate) const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -34,7 +34,12 @@ impl Deadline {
     }
 
     pub fn create_error(&self, url: &str, source: Error) -> Error {
-        Error::RetryTimeout { url: url.to_owned(), timeout: self.timeout, write: None, source: source.into() }
+        Error::RetryTimeout {
+            url: remove_credentials(url),
+            timeout: self.timeout,
+            write: None,
+            source: source.into(),
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 using System.Net;
 using System.Text;
 using System.Text.Json;
+using System.Text.RegularExpressions;
 
 namespace Wildgate;
 
@@ -11,15 +12,17 @@ internal sealed record Request(HttpMethod Method, string Path, byte[]? Body = nu
 internal sealed class Endpoint : IDisposable
 {
     private readonly (string Name, string? Value)[] headers;
+    private readonly string requestUrl;
     private readonly ConnectionPool connectionPool = new();
 
     public Endpoint(string url, string? token, string? instanceId, string? clientName = null)
     {
+        requestUrl = url.TrimEnd('/');
+        Url = Regex.Replace(requestUrl, "(?s)^(https?://)?.*@", "$1");
         if (!Uri.TryCreate(url, UriKind.Absolute, out var uri) || uri.Scheme is not ("http" or "https"))
         {
-            throw new ArgumentException($"'{url}' is not an http or https URL", nameof(url));
+            throw new ArgumentException($"'{Url}' is not an http or https URL", nameof(url));
         }
-        Url = url.TrimEnd('/');
         headers =
         [
             ("User-Agent", "wildgate-sdk"),
@@ -29,6 +32,7 @@ internal sealed class Endpoint : IDisposable
         ];
     }
 
+    /// <summary>For messages. It omits all before the last <c>@</c>, since an unescaped password can have any character.</summary>
     public string Url { get; }
 
     /// <summary>HTTP would remove the spaces, and UTF-8 would replace a surrogate, so two different values would become one.</summary>
@@ -61,7 +65,7 @@ internal sealed class Endpoint : IDisposable
     {
         // The handler would silently resend a request that has no content, so every request has one.
         var content = new TrackedContent(request.Body ?? []) { Headers = { ContentType = new("application/json") } };
-        using var message = new HttpRequestMessage(request.Method, Url + request.Path) { Content = content };
+        using var message = new HttpRequestMessage(request.Method, requestUrl + request.Path) { Content = content };
         foreach (var (name, value) in headers.Concat(request.Headers ?? []).Where(header => header.Value is not null))
         {
             message.Headers.TryAddWithoutValidation(name, value);

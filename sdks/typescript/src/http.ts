@@ -80,16 +80,19 @@ async function readProblem(response: IncomingMessage): Promise<ApiError> {
 }
 
 export class Endpoint {
+  /** For messages. It omits all before the last `@`, since an unescaped password can have any character. */
   readonly url: string;
+  readonly #requestUrl: string;
   readonly #transport: typeof http | typeof https;
   /** Its own, so that no proxy setting of the global agent applies. */
   readonly #agent: http.Agent;
   readonly #headers: Record<string, string>;
 
   constructor(url: string, token?: string | null, instanceId?: string, clientName?: string) {
+    this.#requestUrl = url.replace(/\/+$/, "");
+    this.url = this.#requestUrl.replace(/^(https?:\/\/)?.*@/s, "$1");
     if (!/^https?:\/\//i.test(url) || !URL.canParse(url))
-      throw new TypeError(`url ${JSON.stringify(url)} is not an http or https URL`);
-    this.url = url.replace(/\/+$/, "");
+      throw new TypeError(`url ${JSON.stringify(this.url)} is not an http or https URL`);
     this.#transport = new URL(url).protocol === "https:" ? https : http;
     this.#agent = new this.#transport.Agent({ keepAlive: true });
     this.#headers = {
@@ -113,7 +116,7 @@ export class Endpoint {
   /** One attempt. `timeoutMs` limits each wait for the server. */
   async sendRequest(path: string, timeoutMs: number, options: RequestOptions = {}): Promise<IncomingMessage> {
     const { method, body, signal } = options;
-    const request = this.#transport.request(this.url + path, {
+    const request = this.#transport.request(this.#requestUrl + path, {
       method,
       signal,
       agent: this.#agent,

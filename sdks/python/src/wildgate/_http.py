@@ -61,7 +61,13 @@ class Endpoint:
     """Safe to share between threads, and with forked processes."""
 
     def __init__(self, url: str, token: str | None, instance_id: str | None, client_name: str | None = None) -> None:
-        parts = urllib3.util.parse_url(url)
+        self._request_url = url.rstrip("/")
+        # Messages omit all before the last `@`, since an unescaped password can have any character.
+        url = re.sub(r"(?s)^(https?://)?.*@", r"\1", url)
+        try:
+            parts = urllib3.util.parse_url(self._request_url)
+        except urllib3.exceptions.LocationParseError:
+            parts = urllib3.util.Url()
         if parts.scheme not in ("http", "https") or not parts.host:
             raise ValueError(f"{url=} is not an http or https URL")
         self.url = url.rstrip("/")
@@ -100,7 +106,7 @@ class Endpoint:
         }
         response = self._get_pool().request(
             method,
-            self.url + path,
+            self._request_url + path,
             body=body,
             headers=utf8_headers,
             timeout=timeout_s,
