@@ -443,8 +443,9 @@ def test_paused_coordinator_leaves_fault_in_force(start_cluster):
     cluster = start_cluster(4, validator_count=4)
     network, coordinator = wildgate.Network.attach(cluster.directory), cluster.machines[1]
     try:
-        with network.inject_fault("refuse_write"):
+        with pytest.raises(wildgate.UnconfirmedFaultError) as error, network.inject_fault("refuse_write"):
             coordinator.signal_processes(signal.SIGSTOP)
+        assert error.value.unreachable_machines == [coordinator.name]
         assert cluster.write_records().status == 200
     finally:
         coordinator.signal_processes(signal.SIGCONT)
