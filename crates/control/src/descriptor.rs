@@ -91,6 +91,16 @@ impl NetworkDescriptor {
         self.dashboard_url = format_dashboard_url(&self.control_url, &self.control_token);
     }
 
+    /// Follows the adoptions of gateways by other machines. `urls` is in the order of the indexes.
+    pub fn set_gateway_urls(&mut self, urls: impl IntoIterator<Item = String>) {
+        self.gateways.iter_mut().zip(urls).for_each(|(gateway, url)| gateway.url = url);
+        self.gateway_urls
+            .iter_mut()
+            .zip(&self.gateways)
+            .for_each(|(url, gateway)| url.clone_from(&gateway.url));
+        self.gateway_url.clone_from(&self.gateways[0].url);
+    }
+
     fn clear_pids(mut self) -> Self {
         let nodes = self.gateways.iter_mut().chain(&mut self.validators).chain(&mut self.operators);
         nodes.for_each(|node| node.pid = None);

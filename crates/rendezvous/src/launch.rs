@@ -295,11 +295,7 @@ impl Rendezvous {
         self.start_machines(&network).await?;
         tracing::info!("the machines have started");
         let initial_state = wait_until_ready(&descriptor).await?;
-        // Other machines may have adopted gateways in an earlier launch.
-        let urls = || initial_state.gateways.iter().map(|gateway| gateway.url.clone());
-        descriptor.gateways.iter_mut().zip(urls()).for_each(|(gateway, url)| gateway.url = url);
-        descriptor.gateway_urls = urls().take(descriptor.gateway_urls.len()).collect();
-        descriptor.gateway_url.clone_from(&initial_state.gateway_url);
+        descriptor.set_gateway_urls(initial_state.gateways.iter().map(|gateway| gateway.url.clone()));
         self.record_start(&network)?;
         tracing::info!("the network is ready");
         Ok(LaunchResponse { descriptor, initial_state, restore_summary: None })

@@ -162,15 +162,10 @@ async fn get_descriptor(
     let descriptor = state.stored_descriptor.clone();
     let mut descriptor = descriptor.ok_or(Problem::create_unavailable("the network is not ready"))?;
     // The file follows the plan later, and not at all on a full disk.
-    let get_url =
-        |index| supervisor.addresses.get_node_url(Role::Gateway.to_identity(index), &state.plan.lasting);
-    for gateway in &mut descriptor.gateways {
-        let stored_url = std::mem::replace(&mut gateway.url, get_url(gateway.index));
-        if let Some(url) = descriptor.gateway_urls.iter_mut().find(|url| **url == stored_url) {
-            url.clone_from(&gateway.url);
-        }
-    }
-    descriptor.gateway_url = get_url(0);
+    let gateways = supervisor.addresses.settings.scenario.list_identities(Role::Gateway);
+    descriptor.set_gateway_urls(
+        gateways.map(|identity| supervisor.addresses.get_node_url(identity, &state.plan.lasting)),
+    );
     let translate_addresses = || {
         let host = headers.get(header::HOST).context("the request has no Host")?.to_str()?;
         descriptor.translate_addresses(&format!("http://{host}").parse()?)
