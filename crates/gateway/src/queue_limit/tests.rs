@@ -210,3 +210,16 @@ fn failed_views_do_not_suspend_the_limit() {
         Ok(())
     });
 }
+
+/// See `journal/bugs/refusals-start-late-on-a-slow-network.md`.
+#[test]
+#[should_panic(expected = "a write has waited")]
+fn overload_of_a_slow_network_is_refused_before_writes_time_out() {
+    let conditions = Conditions { round_ms: 600, full_block_ms: 150 };
+    let (mut model, rate) = (NetworkModel::new(conditions), 2.0 * conditions.measure_capacity());
+    for _ in 0..8 {
+        model.start_stall(1_000, true);
+        let latency_ms = model.offer_load(rate, 10_000).max_latency_ms;
+        assert!(latency_ms < 30_000, "a write has waited {latency_ms} ms");
+    }
+}
