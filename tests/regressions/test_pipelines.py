@@ -13,7 +13,7 @@ import pytest
 from harness.conditions import require_setup, wait_until
 from harness.connections import open_connection
 from harness.processes import BINARY, run_process, run_typescript, send_signal
-from wildgate import Network
+from wildgate import Network, UnconfirmedFaultError
 
 MOCK_NETWORK_TESTS = """
 import pytest
@@ -149,8 +149,9 @@ def test_timed_fault_beside_stopped_validator(start_cluster):
     output = cluster.require_command("fault", "delay", "--validators", "0", "--delay", "10ms")
     assert f"have not confirmed it: {cluster.machines[0].name}." in output
     time.sleep(12)
-    with network.inject_fault("refuse_write", duration="60s"):
-        assert cluster.write_records().status == 429, "the fault is not in force"
+    with pytest.raises(UnconfirmedFaultError, match=cluster.machines[0].name):
+        network.start_fault("refuse_write", duration="60s")
+    assert cluster.write_records().status == 429, "the fault is not in force"
 
 
 @pytest.mark.parametrize(("stop_s", "options"), [(2, {}), (2, {"duration": "60s"}), (12, {})])
@@ -240,5 +241,6 @@ def test_timed_fault_ends_before_start_returns(start_cluster, pause_s):
     network = Network.attach(cluster.directory)
     cluster.machines[2].signal_processes(signal.SIGSTOP)
     time.sleep(pause_s)
-    with network.inject_fault("refuse_write", duration="5s"):
-        assert cluster.write_records().status == 429, "the fault ended before its block"
+    with pytest.raises(UnconfirmedFaultError, match=cluster.machines[2].name):
+        network.start_fault("refuse_write", duration="5s")
+    assert cluster.write_records().status == 429, "the fault ended before its start returned"
