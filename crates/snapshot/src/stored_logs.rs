@@ -16,6 +16,7 @@ use wildgate_types::{Committee, Height, History, Peer, Rank};
 
 use crate::node_log::NodeLog;
 use crate::run_in_thread_pool;
+use crate::stored_floor::check_floor;
 
 pub(crate) const UNCLEAN_COPY_CAUSE: &str =
     "it is a copy of a network that was running or killed, whose files may be from different moments";
@@ -214,9 +215,12 @@ pub fn check_resume(
                 data_dir.get_node_dir(owner).display()
             );
         }
-        if let Some(height) =
-            logs.find_lost_height(data_dir, RetentionIndex::read_from(data_dir)?.get_audited_height())?
-        {
+        let index = RetentionIndex::read_from(data_dir)?;
+        if let Some(height) = logs.find_lost_height(data_dir, index.get_audited_height())? {
+            // Without the index, removed heights look like lost ones.
+            if scenario.retain.is_some() && !data_dir.get_retention_dir().join("index.json").exists() {
+                check_floor(data_dir, scenario, &index)?;
+            }
             bail!(
                 "the network cannot recover: too few nodes have the sealed block or records of height {height}; restore the \
                  files *.blocks and *.data beside each {LOG_FILE_NAME}, or use --from SNAPSHOT with another --data-dir"
