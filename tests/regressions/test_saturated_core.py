@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from harness.conditions import map_concurrently
 from harness.processes import start_process
 
 pytestmark = pytest.mark.benchmark
@@ -41,8 +42,12 @@ def test_refusals_lower_goodput(network):
 
 @pytest.mark.open_bug("a validator's read fails", is_intermittent=True)
 def test_saturated_core_starves_validator_reads(network):
-    with offer_load(network, 80_000):
-        time.sleep(4)
-        path = "/v1/records?from=0&limit=10000"
-        statuses = [network.call_node(path, role="validators", index=index, timeout_s=3).status for index in range(5)]
+    def read_page(index):
+        path = f"/v1/records?from={first_position + 1_000 * index}&limit=10000"
+        return network.call_node(path, role="validators", index=index, timeout_s=3).status
+
+    with offer_load(network, 120_000):
+        time.sleep(6)
+        first_position = network.get_status()["record_count"] // 2
+        statuses = map_concurrently(read_page, range(40))
     assert set(statuses) == {200}, f"a validator's read fails: {statuses}"
