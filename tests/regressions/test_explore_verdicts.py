@@ -110,6 +110,7 @@ save_bet()
 if count_run() == 3:
     with open(os.environ["WILDGATE_DATA_DIR"] + "/network.json") as file:
         os.kill(json.load(file)["supervisor_pid"], signal.SIGKILL)
+    time.sleep(60)
 """
     exit_code, report = explore_app(source, *SHORT_SEARCH)
     assert exit_code == 0
