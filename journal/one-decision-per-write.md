@@ -42,4 +42,5 @@ The first draft treated each 503 of the holder as temporary. With the age check 
 - A conflicting or invalid keyed write needs a ready gateway, and with several gateways the holder. Without them it gets 503 or 504 instead of a prompt 422 or 400.
 - A forwarding gateway holds fewer small records: the budget counts 80 bytes more for each.
 - A forwarding gateway's 429 for a keyed write waits for a lookup, for at most 1 s.
-- On a forwarding gateway, `withhold_round` still reaches the operators before the holder decides. If the holder then refuses the draw, its round is withheld although the fault has counted no request.
+- With several gateways, an invalid keyed write also waits for a commit that [confirms the lease](bugs/replaced-holder-takes-saved-key-for-new.md).
+- The operators get the rounds of a forwarded draw [twice](bugs/refused-forwarded-draw-withholds-round.md).

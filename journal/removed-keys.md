@@ -15,7 +15,8 @@ The holder of the write lease saves a key only if all three hold:
 3. No key has been forgotten that an earlier attempt of this write can have saved.
 
 The holder loads the hashes of a floor before it deletes the index files below that floor, and before it serves a tenure. If it cannot read them, a
-running holder keeps its index files, and a starting one takes no write. Snapshots carry the file.
+running holder keeps its index files, and a starting one takes no write. Snapshots carry the file, and so have format version 2: release 0.5.0 opened
+them as version 1, ignored the file, and saved a removed key again.
 
 For the third rule, the file says whether any key was ever forgotten, and under which retry window it was written. At the time `L` at which the holder has read it,
 each forgotten key is older than that window `W` and its margin `M`. An attempt has one time `T`, the kernel's reception of its first byte, and an age `A`, from

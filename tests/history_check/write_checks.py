@@ -56,7 +56,9 @@ def check_writes(log: FinalLog, header: Any, writes: list[Any]) -> list[SavedReq
         for attempt in filter(is_expired, attempts):
             age_s = attempt["age_s"] + attempt["end"] - attempt["start"]
             detail = f"request {request_id} was refused as expired after {age_s} s"
-            require(age_s > (header.get("retry_window_s") or math.inf), "refusals", detail)
+            window_s = header.get("retry_window_s") or math.inf
+            # An attempt that starts within the window loses its key only after the margin.
+            require(attempt["age_s"] > window_s or age_s > window_s + max(window_s / 4, 1), "refusals", detail)
         check_statuses(attempts, is_saved=request_id in locations)
         if request_id in locations:
             saved_requests.append(check_saved_request(log, attempts, locations[request_id]))

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness.conditions import require_setup, wait_until
-from harness.connections import build_write_head, parse_address, read_message
+from harness.connections import build_write_head, open_connection, parse_address, read_message
 from harness.processes import send_signal
 from harness.records import BET, build_bet, build_draw
 
@@ -159,3 +159,35 @@ def test_draw_that_a_leader_has_seen_is_not_refused_after_a_takeover(start_netwo
         finally:
             send_signal([network.get_pid()], signal.SIGCONT)
         assert future.result().status in (200, 504)
+
+
+@pytest.mark.parametrize("index", [0, 1])
+def test_draw_that_the_holder_refuses_withholds_no_round(start_network, index):
+    network = start_network(f'{ON_DEMAND}retain = "64MiB"\nretry_window = "1m"\n')
+    network.save_records(key="first")
+    network.inject_fault("withhold_round", key="selected")
+    record = build_draw("refused", network.get_status(index=index)["next_draw_round"]) | {"key": "selected"}
+    # Only the holder checks the age.
+    headers = {"Idempotency-Key": "refused", "Wildgate-Retry-Age": "3600000"}
+    response = network.call_node("/v1/records", {"records": [record]}, index=index, headers=headers)
+    require_setup(response.body.get("code") == "retry_window_expired", f"the draw got {response}")
+    receipt = network.save_records([build_draw("other", record["draw"]["round"])], "other")
+    assert network.get_draw(receipt["first_position"], wait_s=20)["status"] == "ready"
+
+
+def test_replaced_holder_does_not_take_a_saved_key_for_a_new_one(stack, start_network):
+    """A 400 tells the SDKs that no record is saved under the key. Gateway 0 reads the write before the lease fence."""
+    network = start_network("gateways = 2")
+    network.save_records(key="before")
+    connection, pids = stack.enter_context(open_connection(network.get_url())), [network.get_pid()]
+    connection.request("GET", "/v1/status")
+    connection.getresponse().read()
+    send_signal(pids, signal.SIGSTOP)
+    try:
+        receipt = network.save_records(key="saved", index=1)
+        body = json.dumps({"records": [{"kind": ""}]}).encode()
+        connection.sock.sendall(build_write_head(body, "Idempotency-Key: saved\r\n") + body)
+    finally:
+        send_signal(pids, signal.SIGCONT)
+    status, problem = read_response(stack.enter_context(connection.sock.makefile("rb")))
+    assert (status, problem.get("receipt")) in [(422, receipt), (503, None)]

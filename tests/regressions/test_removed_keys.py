@@ -79,6 +79,8 @@ def test_no_key_is_saved_again_after_a_wipe_a_takeover_or_a_restore(tmp_path, st
     network.end_fault(other_fault_id)
     network.retry_write().require_body()
     network.require_command("snapshot", tmp_path / "snapshot")
+    # A reader of format version 1 would ignore the removed keys.
+    assert not (tmp_path / "snapshot").read_bytes().startswith(b"wildgate snapshot\n\x01\0\0\0")
     network.require_command("down")
     for name, source in ("from-file", tmp_path / "snapshot"), ("from-directory", network.directory):
         copy = create_network(name)

@@ -122,3 +122,26 @@ def test_altered_index_without_a_checksum_is_refused(stored_network, offset):
     path, height = stored_network.directory / "retention/index.json", read_prefix_heights(stored_network)[0]
     path.write_text(path.read_text().replace(f" {height},", f" {height + offset},", 1))
     assert_launch_is_refused(stored_network, "retention/index.json")
+
+
+@pytest.mark.parametrize("source_type", ["resume", "directory", "snapshot"])
+def test_keys_of_records_without_shards_survive_restores_and_wipes(stored_network, create_network, source_type):
+    sources = {"directory": stored_network.directory, "snapshot": FIXTURE / "network.snapshot"}
+    network = stored_network if source_type == "resume" else create_network("copy")
+    network.assert_launch(*(["--from", sources[source_type]] if source_type in sources else []))
+    writes = [write for write in RESPONSES["writes"] if write["receipt"]["first_position"] >= FIRST_POSITION]
+    assert writes[0]["receipt"]["first_position"] < RESPONSES["first_shard_position"]
+
+    def assert_reused_key(write):
+        def send_other_records():
+            response = network.write_records(key=write["idempotency_key"])
+            return response.status not in (0, 503, 504) and [response]
+
+        (response,) = wait_until(send_other_records, 90)
+        assert (response.status, response.body.get("receipt")) == (422, write["receipt"])
+
+    for write in writes:
+        assert_reused_key(write)
+    network.restart_gateway(gateways=[0, 1], disk="wipe")
+    for write in writes:
+        assert_reused_key(write)

@@ -201,7 +201,7 @@ def test_damaged_snapshot_leaves_nothing(network, create_network, snapshot_path)
     cases += [
         (content + b"\n", "damaged or truncated"),
         (b'{"type": "header"}\n', "not a file from `wildgate snapshot`"),
-        (replace_checksum(MAGIC + struct.pack("<I", 2) + content[len(MAGIC) + 4 :]), "format version is 2"),
+        (replace_checksum(MAGIC + struct.pack("<I", 3) + content[len(MAGIC) + 4 :]), "format version is 3"),
     ]
     for damaged_content, expected_text in cases:
         snapshot_path.write_bytes(damaged_content)

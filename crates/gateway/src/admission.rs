@@ -9,7 +9,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use wildgate_api::{Problem, ProblemCode};
-use wildgate_client::{Client, LeaseState, WriteError};
+use wildgate_client::{Client, LeaseState, RoundHold, WriteError};
 use wildgate_node::get_unix_time_ms;
 use wildgate_payload::{Record, RecordError, Request, parse_request_body};
 use wildgate_server::ChainIndex;
@@ -19,6 +19,7 @@ use crate::attempt_age::AttemptAge;
 use crate::identity::{RequestIdentity, ShortHash};
 use crate::lease::WriteRouter;
 use crate::load_shedder::LoadShedder;
+use crate::request_faults::SelectedRounds;
 use crate::write_table::{
     Admission, KeyState, NewWrite, Refusal, WriteTable, convert_write_error, create_overload,
 };
@@ -42,6 +43,8 @@ pub(crate) struct ParsedWrite {
     pub age: AttemptAge,
     /// The answer if the key is new. Such a write is never saved, and needs no records.
     pub refusal: Option<Box<Problem>>,
+    /// The rounds that the operators are to withhold once the write is queued.
+    pub selected_rounds: Vec<SelectedRounds>,
 }
 
 impl ParsedWrite {
@@ -65,6 +68,7 @@ impl ParsedWrite {
             holder_key_state: None,
             age: AttemptAge::default(),
             refusal: None,
+            selected_rounds: Vec::new(),
         }
     }
 
@@ -175,6 +179,12 @@ impl WriteAdmitter {
         self.client.check_draws(&write.request, write.allow_late)
     }
 
+    /// On demand the commit of a draw would release its round, so that stays open until the operators withhold it.
+    pub fn hold_selected_rounds(&self, write: &ParsedWrite) -> Option<RoundHold> {
+        let rounds = Vec::from_iter(write.selected_rounds.iter().flat_map(|(_, rounds)| rounds).copied());
+        (!rounds.is_empty()).then(|| self.client.hold_rounds(rounds))
+    }
+
     /// A fault has refused or held an attempt with these `records`.
     pub fn record_deferral(&self, records: &[Record]) {
         for round in records.iter().filter_map(Record::get_draw_round) {
@@ -281,7 +291,8 @@ impl WriteAdmitter {
         });
         admission.or_else(|refusal| match (refusal, lookup_generation.filter(|_| self.router.is_some())) {
             (Refusal::Other(problem), Some(generation))
-                if problem.status == 422 && problem.code != Some(ProblemCode::RetryWindowExpired) =>
+                if matches!(problem.status, 400 | 413 | 422)
+                    && problem.code != Some(ProblemCode::RetryWindowExpired) =>
             {
                 self.confirm_refusal(problem, generation)
             }

@@ -154,7 +154,11 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
     ));
     let router = build_router(gateway.clone(), read_limits, &access)
         .merge(test_controls::build_router(gateway.clone(), access.control_token.clone()))
-        .merge(lease::build_router(gateway.writes.clone(), access.control_token.as_deref()));
+        .merge(lease::build_router(
+            gateway.writes.clone(),
+            gateway.request_faults.operators.clone(),
+            access.control_token.as_deref(),
+        ));
 
     tokio::spawn(unpark_at_commits(http_threads, gateway.chain_index.watch_commits()));
     tokio::spawn(maintenance::publish_confirmations(gateway.clone(), context.confirmed, data_dir));

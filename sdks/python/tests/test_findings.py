@@ -3,6 +3,7 @@
 from contextlib import closing
 
 import pytest
+import urllib3
 
 from wildgate import Client, Network
 
@@ -18,14 +19,18 @@ def test_findings_are_listed_by_key(wildgate_network: Network) -> None:
 
 
 def test_suspected_findings_have_their_open_fact(wildgate_network: Network) -> None:
-    client, key = wildgate_network.client, "findings/late draw"
-    round_number = client.get_status()["next_draw_round"]
-    client.submit_draw(
-        {"kind": "spin", "key": key, "data": {}}, "1", {"type": "shuffle", "size": 5, "count": 1}, round=round_number
-    )
+    """The rule of this finding does not depend on gaps in the trace, which any stall of the gateway causes."""
+    key, gateway_url = "findings/resent draw", wildgate_network.read_descriptor()["gateway_url"]
+    round_number = wildgate_network.client.get_status()["next_draw_round"] + 1_000
+    draw = {"id": "1", "round": round_number, "type": "shuffle", "size": 5, "count": 1}
+    body, headers = {"records": [{"kind": "spin", "key": key, "data": {}, "draw": draw}]}, {"Idempotency-Key": key}
+    with wildgate_network.inject_fault("lose_response", key=key, mode="504", count=1):
+        url = f"{gateway_url}/v1/records"
+        statuses = [urllib3.request("POST", url, json=body, headers=headers, timeout=None).status for _ in range(2)]
+    assert statuses == [504, 200]
     (finding,) = wildgate_network.list_suspected_findings(key)
-    assert (finding["name"], len(finding["requests"])) == ("needless_allow_late", 2)
-    assert "earlier attempt" in str(finding["open_fact"])
+    assert (finding["name"], len(finding["requests"])) == ("unsafe_draw_retry", 4)
+    assert "allow_late" in str(finding["open_fact"])
     assert wildgate_network.list_findings(key) == []
 
 

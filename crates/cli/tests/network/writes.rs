@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use wildgate_control::NetworkDescriptor;
 use wildgate_types::limits::{MAX_RECORD_BYTES, MAX_REQUEST_BYTES};
+use wildgate_types::{ProducerId, encode_value, hash_parts};
 
 use crate::harness::{TestNetwork, create_http_client, get_json, wait_until};
 
@@ -126,22 +128,31 @@ fn retry_of_a_saved_draw_gets_its_receipt_after_the_round_is_due() {
     response.unwrap().expect_problem(422, "already due");
 }
 
+/// Sends the lookup of a forwarding gateway, because each public request with a queued key waits for its commit.
+fn is_key_known(descriptor: &NetworkDescriptor, idempotency_key: &str) -> bool {
+    const LOOKUP_VARIANT: u8 = 2;
+    let key_hash: [u8; 16] = *hash_parts(&[idempotency_key.as_bytes()]).0.first_chunk().unwrap();
+    let request = create_http_client()
+        .post(format!("{}/internal/writes", descriptor.gateway_url))
+        .header("Wildgate-Control-Token", &descriptor.control_token)
+        .body(encode_value(&(ProducerId(0), LOOKUP_VARIANT, key_hash, [0_u8; 16])));
+    let line: Value = request.send().unwrap().error_for_status().unwrap().json().unwrap();
+    line[1]["Found"] == "Known"
+}
+
 /// Sends a write that cannot be saved yet, and closes the connection. Returns whether it was admitted.
-fn abandon_write(url: &str, idempotency_key: &str, body: &str) -> bool {
+fn abandon_write(network: &TestNetwork, idempotency_key: &str, body: &str) -> bool {
+    let descriptor = network.read_descriptor();
+    let url = &descriptor.gateway_url;
     let address = url.trim_start_matches("http://");
     let mut stream = TcpStream::connect(address).unwrap();
     let headers =
         format!("Host: {address}\r\nIdempotency-Key: {idempotency_key}\r\nContent-Length: {}", body.len());
     write!(stream, "POST /v1/records HTTP/1.1\r\n{headers}\r\n\r\n{body}").unwrap();
-    // The key is taken once other records wait for its commit. A due draw cannot take it first.
-    let conflicting_body = json!({"records": build_draw_records(1)});
     stream.set_nonblocking(true).unwrap();
     let mut is_admitted = false;
     wait_until("the gateway has admitted or refused the write", || {
-        let request =
-            create_http_client().post(format!("{url}/v1/records")).timeout(Duration::from_millis(500));
-        let result = request.header("Idempotency-Key", idempotency_key).json(&conflicting_body).send();
-        is_admitted = result.is_err_and(|error| error.is_timeout()) && stream.peek(&mut [0]).is_err();
+        is_admitted = is_key_known(&descriptor, idempotency_key);
         is_admitted || stream.peek(&mut [0]).is_ok()
     });
     is_admitted
@@ -152,7 +163,7 @@ fn write_without_a_quorum_times_out_and_is_saved_once_afterwards() {
     let network = TestNetwork::start(&["--validators", "4"]);
     let url = network.read_descriptor().gateway_url;
     network.start_fault(json!({"type": "pause", "validators": [0, 1]}));
-    assert!(abandon_write(&url, "a", &build_bet_body("a").to_string()));
+    assert!(abandon_write(&network, "a", &build_bet_body("a").to_string()));
     post_body(&url, "a", build_bet_body("a")).unwrap().expect_problem(504, "same Idempotency-Key");
     network.run_successfully(&["heal"]);
     assert_eq!(
@@ -171,7 +182,7 @@ fn full_queue_answers_429_and_never_saves_the_refused_write() {
     assert_eq!(save_write().status, 200);
     network.start_fault(json!({"type": "pause", "validators": [0, 1]}));
     let refused_index =
-        (0..MAX_REQUEST_COUNT).find(|index| !abandon_write(&url, &index.to_string(), &body)).unwrap();
+        (0..MAX_REQUEST_COUNT).find(|index| !abandon_write(&network, &index.to_string(), &body)).unwrap();
     post_body(&url, &refused_index.to_string(), &body).unwrap().expect_problem(429, "write queue");
     assert_eq!(save_write().status, 200, "a retry of a saved key needs no space in the queue");
     network.run_successfully(&["heal"]);

@@ -11,7 +11,8 @@ use sha2::{Digest, Sha256};
 use super::SnapshotManifest;
 
 const MAGIC: &[u8; 18] = b"wildgate snapshot\n";
-const FORMAT_VERSION: u32 = 1;
+/// Version 1 has no `removed_keys`. Its readers would ignore them, and save those keys again.
+const FORMAT_VERSION: u32 = 2;
 const CHECKSUM_BYTES: usize = 32;
 const BUFFER_BYTES: usize = 1 << 20;
 
@@ -84,8 +85,8 @@ impl SnapshotFile {
         let mut content = input.take(content_size);
         let (_, version) = <([u8; MAGIC.len()], u32)>::deserialize_reader(&mut content)?;
         ensure!(
-            version == FORMAT_VERSION,
-            "its format version is {version}; this release reads version {FORMAT_VERSION}"
+            (1..=FORMAT_VERSION).contains(&version),
+            "its format version is {version}; this release reads versions 1 to {FORMAT_VERSION}"
         );
         let manifest = serde_json::from_slice(&Vec::<u8>::deserialize_reader(&mut content)?)?;
         Ok(Self { manifest, chain: content })

@@ -1,6 +1,7 @@
 //! The holder's routes for the other gateways, and their messages.
 //!
 //! A forwarded write goes straight to the admission. Request faults and the trace belong to the gateway that the app called.
+//! The holder only passes on the rounds that a fault has selected, because no other gateway can keep them open meanwhile.
 
 use std::sync::Arc;
 
@@ -8,14 +9,15 @@ use axum::body::{Body, Bytes};
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::StreamExt;
+use futures::future::OptionFuture;
 use futures::stream::{self, FuturesUnordered};
-use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use wildgate_api::Problem;
-use wildgate_client::LeaseState;
+use wildgate_client::{LeaseState, RoundHold};
 use wildgate_http::require_control_token;
 use wildgate_payload::Record;
 use wildgate_types::limits::MAX_REQUEST_BYTES;
@@ -24,6 +26,7 @@ use wildgate_types::{Height, ProducerId};
 use crate::admission::{ParsedWrite, WriteAdmitter};
 use crate::attempt_age::AttemptAge;
 use crate::identity::{RequestIdentity, ShortHash};
+use crate::request_faults::{OperatorClient, SelectedRounds};
 use crate::write_table::{Admission, KeyState, SavedWrite};
 
 pub(super) const STATUS_PATH: &str = "/internal/lease";
@@ -51,6 +54,7 @@ pub(super) enum ForwardedWrite<Text> {
         age: AttemptAge,
         /// Whether `ForwardOutcome::Queued` precedes the result.
         reports_queuing: bool,
+        selected_rounds: Vec<SelectedRounds>,
     },
     /// Answers a retry. A new key gets `refusal`, which is a `Problem` in JSON.
     RetryOnly { idempotency_key: String, records_hash: ShortHash, age: AttemptAge, refusal: String },
@@ -72,11 +76,16 @@ enum HolderTask {
     LookUp(RequestIdentity, ProducerId),
 }
 
-pub(crate) fn build_router(admitter: Arc<WriteAdmitter>, control_token: Option<&str>) -> Router {
+pub(crate) fn build_router(
+    admitter: Arc<WriteAdmitter>,
+    operators: Arc<OperatorClient>,
+    control_token: Option<&str>,
+) -> Router {
     let Some(control_token) = control_token else { return Router::new() };
     let router = Router::new()
         .route(STATUS_PATH, get(get_holder_status))
         .route(WRITES_PATH, post(post_writes).layer(DefaultBodyLimit::max(2 * MAX_REQUEST_BYTES)))
+        .layer(Extension(operators))
         .with_state(admitter);
     require_control_token(router, control_token)
 }
@@ -90,7 +99,11 @@ async fn get_holder_status(State(admitter): State<Arc<WriteAdmitter>>) -> Json<H
     })
 }
 
-async fn post_writes(State(admitter): State<Arc<WriteAdmitter>>, body: Bytes) -> Result<Body, Problem> {
+async fn post_writes(
+    State(admitter): State<Arc<WriteAdmitter>>,
+    Extension(operators): Extension<Arc<OperatorClient>>,
+    body: Bytes,
+) -> Result<Body, Problem> {
     let writes = if body.len() <= TARGET_BATCH_BYTES {
         parse_batch(&body)?
     } else {
@@ -107,14 +120,24 @@ async fn post_writes(State(admitter): State<Arc<WriteAdmitter>>, body: Bytes) ->
             HolderTask::LookUp(identity, origin) => {
                 look_up_key(&admitter, identity, origin).map(|state| Some(ForwardOutcome::Found(state)))
             }
-            HolderTask::Admit { write, reports_queuing } => admit_write(&admitter, write).map(|admission| {
-                let is_queued = matches!(admission, Admission::New(_) | Admission::Pending(_));
-                let admitter = admitter.clone();
-                results.push(
-                    admission.wait_for_commit().map(move |result| (index, convert_result(&admitter, result))),
-                );
-                (reports_queuing && is_queued).then_some(ForwardOutcome::Queued)
-            }),
+            HolderTask::Admit { write, reports_queuing } => {
+                let (round_hold, selected_rounds) =
+                    (admitter.hold_selected_rounds(&write), write.selected_rounds.clone());
+                admit_write(&admitter, write).map(|admission| {
+                    let is_queued = matches!(admission, Admission::New(_) | Admission::Pending(_));
+                    // A task of its own, because the connection may close before the operators have answered.
+                    let task = round_hold
+                        .filter(|_| is_queued)
+                        .map(|hold| tokio::spawn(withhold_rounds(operators.clone(), selected_rounds, hold)));
+                    let admitter = admitter.clone();
+                    results.push(async move {
+                        // After the result, `delay_receipt` replaces this selection at the operators.
+                        OptionFuture::from(task).await;
+                        (index, convert_result(&admitter, admission.wait_for_commit().await))
+                    });
+                    (reports_queuing && is_queued).then_some(ForwardOutcome::Queued)
+                })
+            }
         };
         let outcome = outcome.unwrap_or_else(|problem| Some(convert_result(&admitter, Err(problem))));
         immediate_outcomes.extend(outcome.map(|outcome| (index, outcome)));
@@ -129,6 +152,17 @@ async fn post_writes(State(admitter): State<Arc<WriteAdmitter>>, body: Bytes) ->
         }
         serde_json::Result::Ok(lines)
     })))
+}
+
+async fn withhold_rounds(
+    operators: Arc<OperatorClient>,
+    selected_rounds: Vec<SelectedRounds>,
+    hold: RoundHold,
+) {
+    for rounds in selected_rounds {
+        operators.send_rounds(rounds, None).await;
+    }
+    drop(hold);
 }
 
 fn convert_result(admitter: &WriteAdmitter, result: Result<SavedWrite, Problem>) -> ForwardOutcome {
@@ -154,11 +188,18 @@ fn parse_batch(mut body: &[u8]) -> Result<Vec<HolderTask>, Problem> {
 
 fn parse_write(write: ForwardedWrite<Vec<u8>>, origin: ProducerId) -> anyhow::Result<HolderTask> {
     Ok(match write {
-        ForwardedWrite::Save { idempotency_key, records, allow_late, age, reports_queuing } => {
+        ForwardedWrite::Save {
+            idempotency_key,
+            records,
+            allow_late,
+            age,
+            reports_queuing,
+            selected_rounds,
+        } => {
             let records = records.iter().map(|text| Record::parse_json(text)).collect::<Result<_, _>>()?;
             let key_hash = idempotency_key.as_deref().map(ShortHash::hash_key);
             let write = ParsedWrite::new(idempotency_key, key_hash, records, allow_late, origin);
-            HolderTask::Admit { write: ParsedWrite { age, ..write }, reports_queuing }
+            HolderTask::Admit { write: ParsedWrite { age, selected_rounds, ..write }, reports_queuing }
         }
         ForwardedWrite::RetryOnly { idempotency_key, records_hash, age, refusal } => {
             let refusal = serde_json::from_str(&refusal)?;

@@ -214,7 +214,15 @@ impl RoutedWrite {
                 },
                 None => {
                     let records = write.request.records.iter().map(Record::as_bytes).collect();
-                    ForwardedWrite::Save { idempotency_key, records, allow_late, age, reports_queuing }
+                    let selected_rounds = write.selected_rounds.clone();
+                    ForwardedWrite::Save {
+                        idempotency_key,
+                        records,
+                        allow_late,
+                        age,
+                        reports_queuing,
+                        selected_rounds,
+                    }
                 }
             };
             borsh::to_writer(batch, &forwarded).expect("a request has fewer than 2^32 records");

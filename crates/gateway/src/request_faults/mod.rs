@@ -28,7 +28,7 @@ use wildgate_node::{AppRecorder, NodeConfig};
 
 use self::expiry::DrawEvent;
 use self::late_saves::WriteEvent;
-use self::operators::OperatorClient;
+pub(crate) use self::operators::{OperatorClient, SelectedRounds};
 use self::read_lag::ReadLag;
 pub(crate) use self::reads::add_read_faults;
 use self::refusals::RefusalWindow;
@@ -49,8 +49,8 @@ pub(crate) struct RequestFaults {
     pub activity: Arc<ActivityLog>,
     pub faults: watch::Receiver<NodeFaults>,
     pub read_lag: ReadLag,
+    pub operators: Arc<OperatorClient>,
     selector: Arc<RequestSelector>,
-    operators: OperatorClient,
     /// By idempotency key, so that a retry does not overtake its held first attempt.
     holds: Mutex<HashMap<ShortHash, Hold>>,
     held_bytes: Arc<Semaphore>,
@@ -85,7 +85,7 @@ impl RequestFaults {
             activity,
             faults,
             read_lag: ReadLag::default(),
-            operators: OperatorClient::new(config)?,
+            operators: OperatorClient::new(config)?.into(),
             holds: Mutex::default(),
             held_bytes: Arc::new(Semaphore::new(MAX_HELD_BYTES)),
             loss_windows: Mutex::default(),

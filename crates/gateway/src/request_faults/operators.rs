@@ -1,18 +1,22 @@
 //! Tells the operators which rounds a `withhold_round`, `delay_receipt` or `leak_round` fault has selected.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
 use wildgate_api::CONTROL_TOKEN_HEADER;
-use wildgate_directives::{DrawCommit, ROUND_SELECTION_PATH, RoundSelection};
+use wildgate_directives::{DrawCommit, FaultId, ROUND_SELECTION_PATH, RoundSelection};
 use wildgate_node::NodeConfig;
+use wildgate_types::Round;
 
 use super::selection::Selection;
 
 /// The draw waits for the answers, so an operator on a lost machine must not hold it up for long.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub(super) struct OperatorClient {
+pub(crate) type SelectedRounds = (FaultId, BTreeSet<Round>);
+
+pub(crate) struct OperatorClient {
     http: reqwest::Client,
     urls: Vec<String>,
     write_token: Option<String>,
@@ -32,12 +36,16 @@ impl OperatorClient {
         })
     }
 
+    pub(super) async fn send_selection(&self, selection: &Selection, commit: Option<DrawCommit>) {
+        self.send_rounds((selection.fault_id, selection.rounds.clone()), commit).await
+    }
+
     /// Returns once every operator applies the fault to the rounds, or has failed to answer.
-    pub async fn send_selection(&self, selection: &Selection, commit: Option<DrawCommit>) {
-        if selection.rounds.is_empty() {
+    pub async fn send_rounds(&self, (fault_id, rounds): SelectedRounds, commit: Option<DrawCommit>) {
+        if rounds.is_empty() {
             return;
         }
-        let body = RoundSelection { fault_id: selection.fault_id, rounds: selection.rounds.clone(), commit };
+        let body = RoundSelection { fault_id, rounds, commit };
         let send_request = async |url: &String| {
             let mut request = self.http.post(url).header(CONTROL_TOKEN_HEADER, &self.control_token);
             if let Some(token) = &self.write_token {

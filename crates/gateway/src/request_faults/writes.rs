@@ -283,18 +283,11 @@ impl RequestFaults {
                 self.expire_round(&admitter, &mut write, selection, withholding.as_ref()).await;
             }
             drop(permit);
-            // On demand the draw's commit would release its round, so that stays open until the operators withhold it.
-            let rounds: Vec<_> =
-                withholding.iter().chain(&delay).flat_map(|selection| &selection.rounds).copied().collect();
-            let round_hold = (!rounds.is_empty()).then(|| admitter.client.hold_rounds(rounds));
-            // Another gateway that holds the lease does not know of `round_hold`, so the operators get the rounds first.
-            let is_sent = round_hold.is_some()
-                && admitter.get_forwarding_router().is_some()
-                && admitter.check_draws(&write).is_ok();
-            for selection in withholding.iter().chain(&delay).filter(|_| is_sent) {
-                self.operators.send_selection(selection, None).await;
-            }
-            let round_hold = round_hold.filter(|_| !is_sent);
+            let selections =
+                withholding.iter().chain(&delay).filter(|selection| !selection.rounds.is_empty());
+            write.selected_rounds =
+                selections.map(|selection| (selection.fault_id, selection.rounds.clone())).collect();
+            let round_hold = admitter.hold_selected_rounds(&write);
             let (admission, decision) = self.admit_and_announce(&admitter, write, subjects)?;
             decision.await?;
             if let Some(selection) = &mut loss {
