@@ -70,10 +70,13 @@ pub struct MachineHistory {
     /// Random for each launch.
     #[serde(default)]
     pub launch_id: Option<u64>,
-    /// The `launch_id` before it, unless this directory may have been copied or restored since.
+    /// The last used `launch_id` before it, unless this directory may have been copied or restored since.
     #[serde(default)]
     pub previous_launch_id: Option<u64>,
-    /// Set from the first launch of a copy until the network is ready. It selects the copy's on-demand rounds.
+    /// Set from a launch until the machine is admitted. No operator runs meanwhile.
+    #[serde(default)]
+    pub is_launch_id_unused: bool,
+    /// Set from the first launch of a copy or a replacement until the network is ready. It selects the on-demand rounds.
     #[serde(default)]
     pub round_jump_seed: Option<u64>,
     /// On one of several machines, each validator's last vote at the stop, until the next launch.

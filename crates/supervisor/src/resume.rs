@@ -100,7 +100,11 @@ pub(crate) fn record_beacon_continuity(
 ) -> Result<()> {
     import_leaked_rounds(data_dir, settings)?;
     let may_be_copy = is_new_instance || history.may_be_copy(data_dir)?;
-    history.previous_launch_id = history.launch_id.replace(rand::random()).filter(|_| !may_be_copy);
+    let last_launch_id = history.launch_id.replace(rand::random());
+    if !std::mem::replace(&mut history.is_launch_id_unused, true) {
+        history.previous_launch_id = last_launch_id;
+    }
+    history.previous_launch_id.take_if(|_| may_be_copy);
     if history.marker.is_none() && settings.has_copy_seed {
         history.round_jump_seed = Some(settings.scenario.get_seed());
     } else if may_be_copy && (settings.copy_id != 0 || !history.started_nodes.is_empty()) {

@@ -196,7 +196,12 @@ impl Supervisor {
             if state.history.is_replacement == Some(true) {
                 let validators = state.nodes.keys().copied().filter_map(get_validator_index);
                 state.history.unproven_validators.extend(validators.map(|index| (index, Disk::Wipe)));
+                // The other machines may be restored backups. `update_directives` drops it if the network is ready.
+                state.history.round_jump_seed = Some(rand::random());
             }
+        }
+        if state.replica.get_generation().is_some() {
+            state.is_history_stored &= !std::mem::take(&mut state.history.is_launch_id_unused);
         }
         if version > std::mem::replace(&mut state.replica.installed_version, version) {
             state.is_history_stored &= std::mem::take(&mut state.history.first_incarnations).is_empty();
