@@ -49,7 +49,8 @@ Renaming the main file would have done the same, but users' scripts and the snap
 
 ## Cost
 
-After a restore, an upgrade, or a launch in which an operator wrote nothing, draws wait until all three operators have run once.
+After a restore, an upgrade, or a launch in which an admitted machine's operator wrote nothing, draws wait until all three operators have run once.
+A launch [without an admission](bugs/second-restart-stalls-draws.md) does not count. The invariant is checked only at a process's start, so [a process that outlives its replacement](bugs/resumed-machine-clears-late-flag.md) breaks it.
 
 ## What no design removes
 

@@ -30,3 +30,6 @@ It could state a cutoff in a later record, but that takes a position, and verifi
 
 A height's beacon state in format 1 also follows the leader's `proposer_time_ms`, the only time in its chain. Another rule would change the states and leaders of stored logs, and a voter that checked that time would make
 ordering depend on clocks. `a_leader_cannot_make_a_healthy_beacon_show_as_missing` is expected to fail. A new network has neither problem.
+
+That does not show that no fix exists. The rules of format 2 could apply from a height that an upgrade commits, which would leave stored heights unchanged. That is not built: verifiers of earlier releases
+take the rules from genesis alone, and would refuse the later heights.

@@ -65,6 +65,9 @@ pub struct LaunchArguments {
     /// Start from a file from `wildgate snapshot`, or from a stopped network's directory; --scenario and --hostile replace its faults
     #[arg(long = "from", value_name = "FILE_OR_DIR")]
     pub from_dir: Option<PathBuf>,
+    /// With --from: fixes the on-demand round at which the copy continues [default: --seed, or else random]
+    #[arg(long, value_name = "N", requires = "from_dir")]
+    pub round_seed: Option<u64>,
     #[command(flatten)]
     pub network: NetworkOptions,
     #[command(flatten)]
@@ -75,12 +78,13 @@ pub struct LaunchArguments {
 
 impl LaunchArguments {
     pub fn create_options(&self, data_dir: Option<PathBuf>) -> LaunchOptions {
-        let Self { from_dir, network, access, machines } = self.clone();
+        let Self { from_dir, round_seed, network, access, machines } = self.clone();
         let print_notice = Some(print_diagnostic as fn(String));
         LaunchOptions {
             network,
             data_dir,
             from_dir,
+            round_seed,
             access,
             machines,
             print_notice,

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use wildgate_control::NetworkState;
 use wildgate_report::is_forbidden_character;
 use wildgate_scenario::Scenario;
+use wildgate_types::BeaconMode;
 
 use crate::run_report::print_if_failed;
 
@@ -39,6 +40,7 @@ fn write_scenario(scenario: &Scenario, report_directory: &Path) -> Result<String
 /// Leaves out a data directory that the run created, because the command would resume it.
 pub fn create_repeat_command(
     state: &NetworkState,
+    round_seed: Option<u64>,
     resumed_data_dir: Option<&Path>,
     report_directory: Option<&Path>,
 ) -> Result<String> {
@@ -55,6 +57,9 @@ pub fn create_repeat_command(
         report_directory.map(|directory| format_path(&directory.join(REPEAT_DIRECTORY_NAME)));
     replace_option(&mut options, "--report-dir", repeat_directory);
     replace_option(&mut options, "--seed", Some(state.seed.to_string()));
+    let is_on_demand = state.scenario.beacon_mode == BeaconMode::OnDemand;
+    let round_seed = round_seed.filter(|seed| is_on_demand && *seed != state.seed);
+    replace_option(&mut options, "--round-seed", round_seed.map(|seed| seed.to_string()));
     let words: Vec<_> = options.iter().chain(&command).map(|word| quote_word(word)).collect::<Result<_>>()?;
     Ok(format!("wildgate {}", words.join(" ")))
 }

@@ -29,6 +29,8 @@ const LOG_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct FinishedRun<'a> {
     pub data_dir: &'a Path,
     pub is_resumed: bool,
+    /// Set only with `--from`.
+    pub round_seed: Option<u64>,
     /// Replaces the one that the run's own arguments give.
     pub repeat_command: Option<&'a str>,
     pub report_directory: Option<&'a Path>,
@@ -196,7 +198,9 @@ pub fn create_report(run: &FinishedRun) -> Result<RunReport> {
         RunInput {
             repeat_command: match run.repeat_command {
                 Some(command) => command.to_owned(),
-                None => create_repeat_command(run.state, resumed_data_dir, run.report_directory)?,
+                None => {
+                    create_repeat_command(run.state, run.round_seed, resumed_data_dir, run.report_directory)?
+                }
             },
             command_exit_code: run.command_exit_code.into(),
             timeline: run.timeline.clone(),

@@ -49,6 +49,8 @@ pub struct LaunchOptions {
     pub data_dir: Option<PathBuf>,
     /// A snapshot file, or a stopped network's directory, to restore into `data_dir` first.
     pub from_dir: Option<PathBuf>,
+    /// Selects the on-demand rounds of the copy of `from_dir`. The default is the seed that `network` sets, or else random.
+    pub round_seed: Option<u64>,
     pub access: AccessOptions,
     /// The machine to start, of a network that `init_network` wrote.
     pub host: Option<String>,
@@ -107,6 +109,8 @@ pub struct LaunchRequest {
     pub scenario: Scenario,
     /// Whether the user has chosen the scenario's seed. It is set only with `machines` or `source`.
     pub has_seed: bool,
+    /// Set only with `source`.
+    pub round_seed: Option<u64>,
     pub election_delay: Option<Duration>,
     pub machines: MachineOptions,
     pub port: Option<u16>,
@@ -153,6 +157,7 @@ pub struct LaunchedNetwork {
     descriptor: NetworkDescriptor,
     initial_state: NetworkState,
     restore_summary: Option<RestoreSummary>,
+    round_seed: Option<u64>,
     control: ControlClient,
     temporary_dir: Option<TemporaryDataDir>,
 }
@@ -175,6 +180,8 @@ impl LaunchedNetwork {
         let source = options.from_dir.as_deref().map(std::path::absolute).transpose()?;
         ensure!(source.iter().all(|path| path.to_str().is_some()), "the path of --from is not UTF-8");
         let (data_dir, scenario, has_seed) = options.select_network(source.as_deref())?;
+        let default_round_seed = if has_seed { scenario.get_seed() } else { rand::random() };
+        let round_seed = source.is_some().then(|| options.round_seed.unwrap_or(default_round_seed));
         let has_machines = options.machines.machine_count.is_some();
         let executable = options.executable.unwrap_or_else(|| OWN_EXECUTABLE_PATH.into());
         let mut supervisor = Command::new(&executable)
@@ -206,6 +213,7 @@ impl LaunchedNetwork {
             expired_lease: get_expired_lease(),
             scenario,
             has_seed,
+            round_seed,
             election_delay: options.election_delay,
             machines: options.machines,
             port: options.network.port,
@@ -241,6 +249,7 @@ impl LaunchedNetwork {
             descriptor,
             initial_state,
             restore_summary,
+            round_seed,
             control,
             temporary_dir,
         }))
@@ -259,6 +268,11 @@ impl LaunchedNetwork {
     /// `None` without `LaunchOptions::from_dir`.
     pub fn get_restore_summary(&self) -> Option<&RestoreSummary> {
         self.restore_summary.as_ref()
+    }
+
+    /// The `LaunchOptions::round_seed` that repeats this launch; `None` without `LaunchOptions::from_dir`.
+    pub fn get_round_seed(&self) -> Option<u64> {
+        self.round_seed
     }
 
     pub fn get_data_dir(&self) -> &Path {

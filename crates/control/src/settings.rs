@@ -46,9 +46,9 @@ pub struct Settings {
     /// Random in a network from `--from`, and 0 in any other.
     #[serde(default)]
     pub copy_id: u32,
-    /// Whether the command with `--from` has set the seed, which then fixes the on-demand rounds.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_copy_seed: bool,
+    /// Fixes the on-demand rounds of a network from `--from`. Without it, its first launch selects random ones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub round_seed: Option<u64>,
     /// Stored by a launch on one machine. The machines from `init` derive theirs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub instance_id: Option<String>,
@@ -79,14 +79,14 @@ impl Settings {
             write_token: None,
             access: AccessOptions::default(),
             copy_id: 0,
-            has_copy_seed: false,
+            round_seed: None,
             instance_id: None,
             has_duplicate_share: false,
         }
     }
 
-    pub(crate) fn renew_copy_id(&mut self, has_seed: bool) {
-        (self.copy_id, self.has_copy_seed) = (rand::random(), has_seed);
+    pub(crate) fn renew_copy_id(&mut self, round_seed: Option<u64>) {
+        (self.copy_id, self.round_seed) = (rand::random(), round_seed);
     }
 
     pub(crate) fn apply_token_variables(&mut self) -> Result<()> {

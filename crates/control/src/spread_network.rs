@@ -144,7 +144,7 @@ impl SpreadNetwork {
     pub fn restore_network(
         path: &Path,
         mut settings: Settings,
-        has_seed: bool,
+        round_seed: Option<u64>,
         manifest: &SnapshotManifest,
         write_logs: impl FnOnce(&dyn Fn(Peer) -> PathBuf) -> Result<()>,
     ) -> Result<Self> {
@@ -153,7 +153,7 @@ impl SpreadNetwork {
             "the snapshot lacks the history that `retain` has removed; restore it on one machine"
         );
         settings.has_duplicate_share = manifest.has_duplicate_share;
-        settings.renew_copy_id(has_seed);
+        settings.renew_copy_id(round_seed);
         let (root, Placement { hosts, .. }) = (DataDir::new(path)?, &settings.placement);
         let machine_dirs =
             hosts.iter().map(|host| DataDir::new(&root.get_path().join(host))).collect::<Result<Vec<_>>>()?;

@@ -408,7 +408,8 @@ impl Rendezvous {
 
     /// It does not yield, so no machine leaves the table before `prepare_machines`.
     fn create_network(&mut self) -> Result<SpreadNetwork> {
-        let LaunchRequest { machines, scenario, port, access, source, has_seed, .. } = &self.request;
+        let LaunchRequest { machines, scenario, port, access, source, has_seed, round_seed, .. } =
+            &self.request;
         tracing::info!("all machines have joined");
         let (placement, core_count) =
             create_placement(&self.server.table.borrow(), machines.split_machine_count().1);
@@ -430,7 +431,7 @@ impl Rendezvous {
                     source,
                     &path,
                     settings,
-                    *has_seed,
+                    *round_seed,
                 )?
             }
             None => SpreadNetwork::generate_network(settings, *has_seed),

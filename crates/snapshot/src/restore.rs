@@ -30,7 +30,12 @@ fn list_log_dirs(scenario: &Scenario, get_node_dir: &dyn Fn(Peer) -> PathBuf) ->
 }
 
 /// Creates a network in `target` from the snapshot file or the directory `source`. Requires the lock of `target`.
-pub fn restore_network(source: &Path, target: &DataDir, scenario: &Scenario, has_seed: bool) -> Result<()> {
+pub fn restore_network(
+    source: &Path,
+    target: &DataDir,
+    scenario: &Scenario,
+    round_seed: Option<u64>,
+) -> Result<()> {
     let RestoreSource { mut manifest, chain: location } = RestoreSource::open_source(source)?;
     let nodes = list_log_dirs(scenario, &|node| target.get_node_dir(node));
     let describe_failure = || format!("cannot restore {}", source.display());
@@ -68,7 +73,7 @@ pub fn restore_network(source: &Path, target: &DataDir, scenario: &Scenario, has
             write_logs(&committee, &manifest, chain, &nodes, RestoreTarget::Network(target, &settings))?;
         Ok(RestoreSummary { source: source.to_owned(), record_count, incompleteness_cause })
     };
-    create_restored_network(target, &manifest, scenario, has_seed, || {
+    create_restored_network(target, &manifest, scenario, round_seed, || {
         run_in_thread_pool(restore_logs).with_context(describe_failure)
     })
 }
@@ -79,11 +84,11 @@ pub fn restore_machines(
     source: &Path,
     path: &Path,
     settings: Settings,
-    has_seed: bool,
+    round_seed: Option<u64>,
 ) -> Result<SpreadNetwork> {
     let SnapshotFile { manifest, chain } = file;
     let committee = Committee::new(manifest.genesis.clone())?;
-    SpreadNetwork::restore_network(path, settings, has_seed, &manifest, |get_node_dir| {
+    SpreadNetwork::restore_network(path, settings, round_seed, &manifest, |get_node_dir| {
         let nodes = list_log_dirs(&manifest.scenario, get_node_dir);
         read_file_chain(&committee, chain)
             .and_then(|chain| write_logs(&committee, &manifest, chain, &nodes, RestoreTarget::Machines))
@@ -96,7 +101,8 @@ pub fn restore_machines(
 pub fn init_from_snapshot(source: &Path, path: &Path, options: &InitOptions) -> Result<InitSummary> {
     let file = SnapshotFile::open_file(source)?;
     let (scenario, has_seed) = file.manifest.select_scenario(&options.network, source)?;
+    let round_seed = has_seed.then(|| scenario.get_seed());
     init_restored_network(path, options, scenario, |settings| {
-        restore_machines(file, source, path, settings, has_seed)
+        restore_machines(file, source, path, settings, round_seed)
     })
 }

@@ -138,7 +138,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     let lock = acquire_lock(data_dir).await?;
     remove_interrupted_restore(data_dir)?;
     if let Some(source) = &request.source {
-        restore_network(source, data_dir, &request.scenario, request.has_seed)?;
+        restore_network(source, data_dir, &request.scenario, request.round_seed)?;
     }
     let (stored_settings, mut history) = load_settings(data_dir, request)?;
     lock.record_owner(data_dir)?;

@@ -105,8 +105,8 @@ pub(crate) fn record_beacon_continuity(
         history.previous_launch_id = last_launch_id;
     }
     history.previous_launch_id.take_if(|_| may_be_copy);
-    if history.marker.is_none() && settings.has_copy_seed {
-        history.round_jump_seed = Some(settings.scenario.get_seed());
+    if history.marker.is_none() && settings.round_seed.is_some() {
+        history.round_jump_seed = settings.round_seed;
     } else if may_be_copy && (settings.copy_id != 0 || !history.started_nodes.is_empty()) {
         history.round_jump_seed = Some(rand::random());
     }

@@ -182,6 +182,7 @@ async fn run_and_audit(
         &FinishedRun {
             data_dir: network.get_data_dir(),
             is_resumed: arguments.is_resumed,
+            round_seed: network.get_round_seed(),
             repeat_command: arguments.repeat_command.as_deref(),
             report_directory,
             command_exit_code,

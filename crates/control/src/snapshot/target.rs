@@ -54,13 +54,13 @@ pub fn create_restored_network(
     target: &DataDir,
     manifest: &SnapshotManifest,
     scenario: &Scenario,
-    has_seed: bool,
+    round_seed: Option<u64>,
     write_logs: impl FnOnce() -> Result<RestoreSummary>,
 ) -> Result<()> {
     check_restore_target(target)?;
     let mut settings = Settings::new(scenario.clone(), Placement::create_local(), None);
     settings.has_duplicate_share = manifest.has_duplicate_share;
-    settings.renew_copy_id(has_seed);
+    settings.renew_copy_id(round_seed);
     let history = MachineHistory {
         was_ready: true,
         started_nodes: scenario.list_processes().collect(),
