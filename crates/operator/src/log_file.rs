@@ -239,6 +239,22 @@ mod tests {
     }
 
     #[test]
+    fn a_damaged_log_is_incomplete_and_keeps_its_intact_rounds() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = create_file(directory.path());
+        let text = fs::read_to_string(&file.path).unwrap();
+        for (damaged_text, expected) in [
+            (&text[..text.len() - 1], vec![build_entry(1)]),
+            (&text.replace(r#""time_us":1"#, "damaged"), vec![build_entry(2)]),
+            (&text[1..], vec![]),
+            ("", vec![]),
+        ] {
+            fs::write(&file.path, damaged_text).unwrap();
+            assert_eq!(file.read_content().unwrap().entries, expected, "{damaged_text}");
+        }
+    }
+
+    #[test]
     fn no_truncation_or_changed_byte_gives_a_trusted_log_with_other_entries() {
         let directory = tempfile::tempdir().unwrap();
         let file = create_file(directory.path());
