@@ -30,7 +30,8 @@ A backup that is resumed in place always gets a random one: a service that repea
 We first meant to put the jump into the fence. A fence can be signed before the gateway has caught up, and a draw in the jump's own block has the earlier cutoff. So the jump follows the fence.
 The target comes from the stored log, not the current chain, or the second gateway would jump from the first one's target, and the result would depend on timing.
 
-A review found two gaps. [A replacement among restored machines](bugs/restore-with-replaced-gateway-repeats-rounds.md) did not jump, and
+A review found three gaps. [A replacement among restored machines](bugs/restore-with-replaced-gateway-repeats-rounds.md) did not jump,
+[each machine had its own number](bugs/late-gateway-flags-timely-draws.md), and
 [no command repeated the random number](bugs/repeat-command-changes-draws-of-copy.md).
 
 ## Cost

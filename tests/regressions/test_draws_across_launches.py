@@ -8,7 +8,7 @@ import pytest
 
 from harness.cluster import Machine
 from harness.conditions import require_setup, wait_until
-from harness.draws import wait_for_public_round
+from harness.draws import assert_timely_draw, wait_for_public_round
 from harness.namespaces import Host, run_ip_commands
 from harness.processes import BINARY, require_success, run_process, send_signal
 from harness.records import build_draw
@@ -77,6 +77,45 @@ def test_two_operators_resolve_draws_after_a_launch_without_a_majority(start_clu
     cluster.wait_for_gateway()
 
     assert cluster.get_draw(cluster.save_draw("second"), 30)["status"] == "ready"
+
+
+@pytest.fixture
+def restore_cluster(tmp_path, start_network, create_cluster):
+    def restore_cluster(scenario, role, index):
+        """Starts all machines but that of one node, and returns the cluster and that machine."""
+        original, path = start_network(scenario, directory="original"), tmp_path / "original.snapshot"
+        save_timely_draw(original, "first")
+        original.require_command("snapshot", path)
+        require_success(original.stop_nodes())
+        cluster = create_cluster(4, False)
+        cluster.init_network(f"validators = 4\n{scenario}", "--from", path)
+        absent_machine = find_machine(cluster, role, index)
+        cluster.start_machines([machine for machine in cluster.machines if machine is not absent_machine])
+        cluster.wait_for_gateway()
+        return cluster, absent_machine
+
+    return restore_cluster
+
+
+def test_gateway_that_starts_late_in_a_copy_closes_no_round(restore_cluster):
+    cluster, absent_machine = restore_cluster('beacon_mode = "on_demand"\ngateways = 2', "gateways", 1)
+    first_round = save_timely_draw(cluster, "before")["round"]
+    cluster.start_machines([absent_machine])
+    require_setup(wait_until(lambda: cluster.call_node("/readyz", index=1).status == 200, 60), "gateway 1 is not ready")
+
+    assert save_timely_draw(cluster, "after")["round"] == first_round + 1
+
+
+@pytest.mark.open_bug("a timely draw is late")
+def test_timely_draw_in_a_copy_that_lacks_one_operator(restore_cluster):
+    cluster, absent_machine = restore_cluster('beacon_period = "1s"', "operators", 2)
+    round_number = cluster.get_status()["next_draw_round"] + 5
+    receipt = cluster.save_records([build_draw("timely", round_number)])
+    for index in range(2):
+        wait_for_public_round(cluster, round_number, index)
+    cluster.start_machines([absent_machine])
+
+    assert_timely_draw(cluster, receipt)
 
 
 def test_repeat_command_repeats_the_draws_of_a_copy(tmp_path, start_network):

@@ -76,7 +76,10 @@ pub struct MachineHistory {
     /// Set from a launch until the machine is admitted. No operator runs meanwhile.
     #[serde(default)]
     pub is_launch_id_unused: bool,
-    /// Set from the first launch of a copy or a replacement until the network is ready. It selects the on-demand rounds.
+    /// Set from the first launch of a copy or a replacement until the network is ready.
+    #[serde(default)]
+    pub needs_round_jump: bool,
+    /// Selects the target of that jump instead of the plan's `round_seed`.
     #[serde(default)]
     pub round_jump_seed: Option<u64>,
     /// On one of several machines, each validator's last vote at the stop, until the next launch.

@@ -93,6 +93,9 @@ struct ScheduledFault {
 pub struct FaultPlan {
     /// Counts the launches from 1. The clock and the schedule start again with each.
     pub launch_number: u64,
+    /// Random for each launch. The gateways of a copy select one on-demand round with it.
+    #[serde(default)]
+    pub round_seed: u64,
     pub ready_clock_ms: Option<u64>,
     pub active: Vec<ActiveFault>,
     /// The losses of expired faults stay due until recovery, because a fault can expire before its target's machine gets it.

@@ -282,7 +282,7 @@ impl Supervisor {
         let mut history = state.build_history(&state.plan);
         history.was_ready |= state.plan.ready_clock_ms.is_some();
         // A gateway is ready only after its jump.
-        history.round_jump_seed.take_if(|_| state.plan.ready_clock_ms.is_some());
+        history.needs_round_jump &= state.plan.ready_clock_ms.is_none();
         let share_tenure =
             state.replica.get_generation().zip(history.launch_id).map(|(generation, id)| ShareTenure {
                 id: id.wrapping_add(generation),
@@ -308,7 +308,8 @@ impl Supervisor {
                 next.should_run &= share_tenure.is_some();
                 next.share_tenure = share_tenure.unwrap_or_default();
             }
-            next.round_jump_seed = history.round_jump_seed.filter(|_| role == Role::Gateway);
+            next.round_jump_seed = (history.needs_round_jump && role == Role::Gateway)
+                .then(|| history.round_jump_seed.unwrap_or(plan.round_seed));
             if let Some(ownership) = &mut node.ownership {
                 ownership.restrict_directive(
                     &mut next,

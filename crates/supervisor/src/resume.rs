@@ -106,9 +106,9 @@ pub(crate) fn record_beacon_continuity(
     }
     history.previous_launch_id.take_if(|_| may_be_copy);
     if history.marker.is_none() && settings.round_seed.is_some() {
-        history.round_jump_seed = settings.round_seed;
+        (history.needs_round_jump, history.round_jump_seed) = (true, settings.round_seed);
     } else if may_be_copy && (settings.copy_id != 0 || !history.started_nodes.is_empty()) {
-        history.round_jump_seed = Some(rand::random());
+        (history.needs_round_jump, history.round_jump_seed) = (true, None);
     }
     Ok(())
 }

@@ -172,8 +172,9 @@ impl Supervisor {
             None if !campaign.proposer.is_round_complete() => return false,
             None => {
                 let (scenario, reported_state) = (&self.get_settings().scenario, &campaign.reported_state);
-                let plan =
+                let mut plan =
                     FaultPlan::create_launch(scenario, previous, reported_state, campaign.has_network_run);
+                plan.round_seed = rand::random();
                 (Some(plan), NetworkClock::new(0))
             }
         };

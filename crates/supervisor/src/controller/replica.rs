@@ -196,8 +196,8 @@ impl Supervisor {
             if state.history.is_replacement == Some(true) {
                 let validators = state.nodes.keys().copied().filter_map(get_validator_index);
                 state.history.unproven_validators.extend(validators.map(|index| (index, Disk::Wipe)));
-                // The other machines may be restored backups. `update_directives` drops it if the network is ready.
-                state.history.round_jump_seed = Some(rand::random());
+                // The other machines may be restored backups. `update_directives` clears the flag if the network is ready.
+                (state.history.needs_round_jump, state.history.round_jump_seed) = (true, None);
             }
         }
         if state.replica.get_generation().is_some() {
