@@ -384,7 +384,7 @@ mod tests {
 
     const RECEIPT: Receipt = Receipt { first_position: Position(8), record_count: 1, height: Height(2) };
 
-    /// The status that a write gets at once; 202 stands for a pending receipt.
+    /// The status that a write gets at once; 202 stands for a pending receipt, and 102 for a pending refusal.
     fn admit_write(table: &WriteTable, key: &str, record: &str, queued: Option<SharedReceipt>) -> u16 {
         let identity = RequestIdentity {
             key_hash: ShortHash::hash_key(key),
@@ -401,7 +401,7 @@ mod tests {
                 Ok(refused) => refused
                     .wait_for_commit()
                     .now_or_never()
-                    .map_or(202, |result| result.err().expect("a refused write has no receipt").status),
+                    .map_or(102, |result| result.err().expect("a refused write has no receipt").status),
                 Err(problem) => problem.status,
             },
         }
@@ -416,7 +416,7 @@ mod tests {
         let (reply, receiver) = SharedReceipt::create_channel();
         assert_eq!(admit_write(&table, "a", "1", Some(receiver)), 202);
         let retry_write = |table: &WriteTable| ["1", "2"].map(|record| admit_write(table, "a", record, None));
-        assert_eq!(retry_write(&table), [202, 202]);
+        assert_eq!(retry_write(&table), [202, 102]);
 
         let mut update = IndexUpdate::default();
         assert!(table.take_saved_writes(&mut update, ProducerId(0), 10) && update.requests.is_empty());
