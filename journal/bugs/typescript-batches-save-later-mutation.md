@@ -11,3 +11,4 @@
 
 The encoded batches are now `Buffer`s, which are outside the heap ("submitInBatches keeps the encoding of an array outside the heap"). The blocked event loop stays:
 a call can save the array as it was only by reading every record before it returns, and JavaScript has no copy-on-write. Freezing the records would visit them all too, and break the caller.
+`test_typescript_encodes_an_array_without_blocking_the_event_loop` is its expected failure.

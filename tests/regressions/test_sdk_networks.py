@@ -11,7 +11,7 @@ import pytest
 
 import wildgate
 from harness.conditions import require_setup, wait_until
-from harness.processes import BINARY, send_signal, start_process
+from harness.processes import BINARY, run_typescript, send_signal, start_process
 from harness.records import BET, DIE
 
 INTERRUPTED_APP = """
@@ -54,6 +54,20 @@ def test_client_leaves_a_paused_gateway_within_a_short_timeout(start_network, st
     with contextlib.suppress(wildgate.UnknownOutcomeError):
         receipt = client.submit_records([BET])
     assert receipt, "the client stayed on the paused gateway"
+
+
+@pytest.mark.open_bug("the call blocked the event loop")
+def test_typescript_encodes_an_array_without_blocking_the_event_loop(network):
+    source = """
+        let readCount = 0;
+        const bet = { kind: "bet", get data() { readCount++; return "x".repeat(100_000); } };
+        const call = new sdk.Client(argv[0]).submitInBatches(Array(100).fill(bet));
+        const blockingReadCount = readCount;
+        await call;
+        return [blockingReadCount, readCount];"""
+    blocking_read_count, read_count = run_typescript(source, network.get_url())
+    require_setup(read_count >= 100, f"the call had {read_count=}")
+    assert blocking_read_count < read_count, "the call blocked the event loop until it had encoded all three requests"
 
 
 @pytest.mark.needs("root", "nft")

@@ -315,8 +315,11 @@ async fn a_timeout_discards_the_idle_connections() {
 
 #[tokio::test]
 async fn a_truncated_422_is_an_unknown_outcome() {
-    let (client, _) = serve_responses(&["422 Reused\r\n\r\n{\"deta", UNAUTHORIZED]).await;
-    assert!(client.submit_records(&[create_bet()]).await.unwrap_err().get_unresolved_write().is_some());
+    // A proxy may give the truncated body a length of its own.
+    for response in ["422 Reused\r\n\r\n{\"deta", "422 Reused\r\nContent-Length: 6\r\n\r\n{\"deta"] {
+        let (client, _) = serve_responses(&[response, UNAUTHORIZED]).await;
+        assert!(client.submit_records(&[create_bet()]).await.unwrap_err().get_unresolved_write().is_some());
+    }
 }
 
 #[tokio::test]

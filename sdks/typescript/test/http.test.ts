@@ -141,6 +141,7 @@ test("the failure of a draw with a used key is an unknown outcome", async (conte
     [createReuse({ first_position: 5 }), UNAUTHORIZED],
     [createReuse({ first_position: 5 }), '200 OK\r\n\r\n{"records": []}'],
     ['422 Reused\r\n\r\n{"deta', UNAUTHORIZED],
+    ['422 Reused\r\nContent-Length: 6\r\n\r\n{"deta'],
     [createReuse(), STATUS, UNAUTHORIZED],
   ]) {
     const { client } = await serveResponses(context, [STATUS, ...responses]);
