@@ -31,7 +31,7 @@ internal static class Json
 
     /// <summary>Extends the caller's options, so that they change no string or integer of a record's data.</summary>
     public static JsonSerializerOptions GetDataOptions(JsonSerializerOptions? options) => ExactDataOptions.GetValue(
-        options ?? DefaultDataOptions, original => new(original) { Encoder = StrictEncoder.Instance, Converters = { new BigIntegerConverter() } });
+        options ?? DefaultDataOptions, original => new(original) { Encoder = StrictEncoder.Instance, Converters = { BigIntegerConverter.Instance } });
 
     public static byte[] Encode<T>(T value) => JsonSerializer.SerializeToUtf8Bytes(value, Options);
 
@@ -64,6 +64,9 @@ internal static class Json
     /// <summary>The serializer would save the properties of a <see cref="BigInteger"/> instead of its value.</summary>
     private sealed class BigIntegerConverter : JsonConverter<BigInteger>
     {
+        // The serializer shares its metadata between equal options, and compares their converters by reference.
+        public static readonly BigIntegerConverter Instance = new();
+
         public override BigInteger Read(ref Utf8JsonReader reader, Type typeToConvert, JsonSerializerOptions options) =>
             BigInteger.TryParse(JsonElement.ParseValue(ref reader).GetRawText(), CultureInfo.InvariantCulture, out var value)
                 ? value

@@ -1,6 +1,7 @@
 using System.Net.NetworkInformation;
 using System.Numerics;
 using System.Text.Json;
+using System.Text.Json.Serialization.Metadata;
 using Wildgate;
 using static Assert;
 
@@ -186,6 +187,18 @@ internal static class NetworkTests
         await client.SubmitRecordsAsync([new("bet", new Dictionary<string, BigInteger> { [emoji] = integer }, emoji)]);
         var record = await client.ReadRecordsAsync().SingleAsync();
         CheckEqual((emoji, integer), (record.Key, record.ParseData<Dictionary<string, BigInteger>>()[emoji]));
+    }
+
+    public static async Task EqualSerializerOptionsShareTheirMetadata()
+    {
+        var resolutionCount = 0;
+        DefaultJsonTypeInfoResolver resolver = new() { Modifiers = { info => resolutionCount += info.Type == typeof(int[]) ? 1 : 0 } };
+        JsonSerializerOptions[] allOptions = [new() { TypeInfoResolver = resolver }, new() { TypeInfoResolver = resolver }];
+        int[] data = [1];
+        await using var network = await WildgateNetwork.StartAsync(Options);
+        await network.Client.SubmitRecordsAsync([.. allOptions.Select(options => new LogRecord("bet", data, options: options))]);
+        GC.KeepAlive(allOptions);
+        CheckEqual(1, resolutionCount);
     }
 
     public static async Task TimeoutClosesTheIdleConnections()
