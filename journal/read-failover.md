@@ -13,8 +13,8 @@ a descending read skipped records, and readers stayed on a gateway that was cut 
 | A status request after each read | It doubles the requests, and request faults select it. |
 | **The header `Wildgate-Height`** | One layer in the server, and one line in each SDK. It is read after the handler, so it covers the body. |
 
-The first plan also sent that height as `seen_height` of `Wildgate-Call`. But the findings take that for what the app can have known, and under `lag_reads` the header
-is ahead of the visible records. So the SDKs keep the two apart.
+The first plan also sent that height as `seen_height` of `Wildgate-Call`. But the findings take that for what the app can have known, and the header
+also covers records that a filter or a limit has left out. So the SDKs keep the two apart. Under `lag_reads` the header [ends at the horizon](bugs/lagging-gateway-misstates-height.md).
 
 ## A gateway that is cut off
 

@@ -7,8 +7,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::http::HeaderMap;
+use axum::response::Response;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
+use wildgate_api::{HEIGHT_HEADER, STALLED_HEADER};
 use wildgate_directives::{NodeFaults, RequestAction};
 use wildgate_server::ChainIndex;
 use wildgate_types::Height;
@@ -55,6 +58,21 @@ impl ReadLag {
 
     pub(super) fn has_horizon(&self) -> bool {
         self.0.borrow().is_some()
+    }
+
+    /// Gives a successful `response` the progress headers of `original`, with a height of at most the horizon's.
+    pub(super) fn set_progress_headers(&self, original: &HeaderMap, response: &mut Response) {
+        if !response.status().is_success() {
+            return;
+        }
+        let height = original.get(HEIGHT_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+        let visible_height = self.0.borrow().as_ref().map(|horizon| horizon.visible.0.0);
+        if let Some(height) = height.into_iter().chain(visible_height).min() {
+            response.headers_mut().insert(HEIGHT_HEADER, height.into());
+        }
+        if let Some(value) = original.get(STALLED_HEADER) {
+            response.headers_mut().insert(STALLED_HEADER, value.clone());
+        }
     }
 
     /// The horizon, if it hides a record before `end_position`.
