@@ -20,9 +20,13 @@ fn build_probe(endpoint: &HttpEndpoint, path: &str) -> RequestBuilder {
 
 async fn probe_gateway(gateway: &HttpEndpoint, network_id: Digest) -> Result<(), Error> {
     // Unlike `/v1/status`, no request fault selects this route.
-    let status: Status = fetch_json(build_probe(gateway, "/readyz")).await?;
-    if status.network_id != network_id {
-        return Err(anyhow!("the server does not report network_id {network_id}").into());
+    match fetch_json::<Status>(build_probe(gateway, "/readyz")).await {
+        Ok(status) if status.network_id != network_id => {
+            return Err(anyhow!("the server does not report network_id {network_id}").into());
+        }
+        Err(error) if error.get_status() != Some(503) => return Err(error),
+        // A node that is not ready may be a validator too.
+        _ => {}
     }
     match send_request(build_probe(gateway, "/v1/evidence")).await {
         Ok(_) => Err(anyhow!("the server is a validator").into()),

@@ -109,10 +109,10 @@ internal sealed class Endpoint : IDisposable
             // Only the body of a 422 tells whether the key's write is saved.
             var body = await ReadBodyAsync(response, response.StatusCode == HttpStatusCode.UnprocessableEntity, cancellationToken).ConfigureAwait(false);
             var (status, problem) = ((int)response.StatusCode, Json.ParseOrDefault<Problem>(body));
-            if (status == 503 && problem is null)
+            if (status == 503 && problem is not { Title: not null, Status: 503 })
             {
                 // Only the gateway's own 503 proves that it has not admitted a write.
-                (status, problem) = (502, new($"a proxy answered 503 {response.ReasonPhrase}"));
+                (status, problem) = (502, new($"a proxy answered 503 {problem?.Detail ?? response.ReasonPhrase}"));
             }
             problem ??= new($"{response.ReasonPhrase} {response.Headers.Location}".Trim());
             var retryAfter = response.Headers.RetryAfter;
@@ -124,7 +124,8 @@ internal sealed class Endpoint : IDisposable
         }
     }
 
-    private sealed record Problem(string Detail, string? Code = null, Receipt? Receipt = null, long? FirstPosition = null);
+    private sealed record Problem(
+        string Detail, string? Code = null, Receipt? Receipt = null, long? FirstPosition = null, string? Title = null, int? Status = null);
 
     /// <summary>The handler serializes the content only once it has a connection.</summary>
     private sealed class TrackedContent(byte[] body) : HttpContent

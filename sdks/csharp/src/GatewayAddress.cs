@@ -33,11 +33,18 @@ internal static class GatewayAddress
 
     private static async Task ProbeGatewayAsync(Endpoint gateway, string networkId, CancellationToken cancellationToken)
     {
-        // Unlike `/v1/status`, no request fault selects this route.
-        var status = await gateway.RequestJsonAsync<NetworkStatus>(new(HttpMethod.Get, "/readyz"), ProbeTimeout, cancellationToken).ConfigureAwait(false);
-        if (status.NetworkId != networkId)
+        try
         {
-            throw new WildgateException($"the server reports the network {status.NetworkId}; expected {networkId}");
+            // Unlike `/v1/status`, no request fault selects this route.
+            var status = await gateway.RequestJsonAsync<NetworkStatus>(new(HttpMethod.Get, "/readyz"), ProbeTimeout, cancellationToken).ConfigureAwait(false);
+            if (status.NetworkId != networkId)
+            {
+                throw new WildgateException($"the server reports the network {status.NetworkId}; expected {networkId}");
+            }
+        }
+        catch (ApiException error) when (error.Status == 503)
+        {
+            // A node that is not ready may be a validator too.
         }
         try
         {

@@ -15,10 +15,15 @@ function isWrongAddress(error: Error, machineCount: number): boolean {
 }
 
 async function probeGateway(gateway: Endpoint, networkId: string): Promise<void> {
-  // Unlike `/v1/status`, no request fault selects this route.
-  const status = await gateway.requestJson<Partial<Status> | null>("/readyz", PROBE_TIMEOUT_MS);
-  if (status?.network_id !== networkId)
-    throw new WildgateError(`the server does not report network_id ${networkId}`);
+  try {
+    // Unlike `/v1/status`, no request fault selects this route.
+    const status = await gateway.requestJson<Partial<Status> | null>("/readyz", PROBE_TIMEOUT_MS);
+    if (status?.network_id !== networkId)
+      throw new WildgateError(`the server does not report network_id ${networkId}`);
+  } catch (error) {
+    // A node that is not ready may be a validator too.
+    if (!(error instanceof ApiError && error.status === 503)) throw error;
+  }
   try {
     await gateway.requestJson("/v1/evidence", PROBE_TIMEOUT_MS);
   } catch (error) {

@@ -60,16 +60,17 @@ async function readProblem(response: IncomingMessage): Promise<ApiError> {
   const { statusCode = 0, statusMessage, headers } = response;
   // Only the body of a 422 tells whether the key's write is saved.
   const text = await readBody(response, statusCode === 422);
-  let problem: (Partial<ApiError> & { first_position?: number }) | null;
+  let problem: (Partial<ApiError> & { title?: string; first_position?: number }) | null;
   try {
     problem = parseJson(text) as Partial<ApiError> | null;
   } catch {
     problem = null;
   }
   const detail = problem?.detail ?? [statusMessage, headers.location].join(" ").trim();
+  const isFromGateway = problem?.status === statusCode && "title" in problem && "detail" in problem;
   // Only the gateway's own 503 proves that it has not admitted a write.
   const error =
-    statusCode === 503 && problem?.detail === undefined
+    statusCode === 503 && !isFromGateway
       ? new ApiError(502, `a proxy answered 503 ${detail}`)
       : new ApiError(statusCode, detail, problem?.code, problem?.receipt);
   error.firstPosition = problem?.first_position;

@@ -1,6 +1,7 @@
 """Checks the gateway's address, whose port a container engine may have mapped to another number."""
 
 from contextlib import closing, suppress
+from http import HTTPStatus
 
 import urllib3
 
@@ -22,10 +23,15 @@ def is_wrong_address(error: Exception, machine_count: int) -> bool:
 
 
 def probe_gateway(gateway: Endpoint, network_id: str) -> None:
-    # Unlike `/v1/status`, no request fault selects this route.
-    status = gateway.request_json("GET", "/readyz", PROBE_TIMEOUT_S)
-    if not isinstance(status, dict) or status.get("network_id") != network_id:
-        raise WildgateError(f"the server does not report {network_id=}")
+    try:
+        # Unlike `/v1/status`, no request fault selects this route.
+        status = gateway.request_json("GET", "/readyz", PROBE_TIMEOUT_S)
+        if not isinstance(status, dict) or status.get("network_id") != network_id:
+            raise WildgateError(f"the server does not report {network_id=}")
+    except ApiError as error:
+        # A node that is not ready may be a validator too.
+        if error.status != HTTPStatus.SERVICE_UNAVAILABLE:
+            raise
     with suppress(ApiError):
         gateway.send_request("GET", "/v1/evidence", PROBE_TIMEOUT_S)
         raise WildgateError("the server is a validator")

@@ -45,13 +45,15 @@ def read_problem(response: urllib3.BaseHTTPResponse) -> ApiError:
     if response.status == HTTPStatus.UNPROCESSABLE_ENTITY:
         check_truncation(response)
     error = ApiError(response.status, " ".join(filter(None, [response.reason, response.headers.get("Location")])))
-    if response.status == HTTPStatus.SERVICE_UNAVAILABLE:
-        # Only the gateway's own 503 proves that it has not admitted a write.
-        error = ApiError(HTTPStatus.BAD_GATEWAY.value, f"a proxy answered 503 {error.detail}")
+    is_from_gateway = False
     with suppress(ValueError, KeyError, TypeError):
         problem = parse_json(response.data)
         error = ApiError(response.status, problem["detail"], problem.get("code"), problem.get("receipt"))
         error.first_position = problem.get("first_position")
+        is_from_gateway = "title" in problem and problem["status"] == response.status
+    if response.status == HTTPStatus.SERVICE_UNAVAILABLE and not is_from_gateway:
+        # Only the gateway's own 503 proves that it has not admitted a write.
+        error = ApiError(HTTPStatus.BAD_GATEWAY.value, f"a proxy answered 503 {error.detail}")
     with suppress(urllib3.exceptions.InvalidHeader):
         error.retry_after_s = urllib3.Retry().get_retry_after(response) or 0
     return error
