@@ -25,7 +25,7 @@ use wildgate_directory::data_dir::{
 use wildgate_directory::role::Role;
 use wildgate_directory::working_directory::expand_working_directory;
 use wildgate_node::reserve_descriptor_table;
-use wildgate_storage::LOG_FILE_NAME;
+use wildgate_types::LOG_FILE_NAME;
 use wildgate_types::{ByteArray, hash_parts};
 
 use crate::descriptor::NetworkDescriptor;

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::fs::{Mode, OFlags};
 use wildgate_types::Digest;
+pub use wildgate_types::LOG_FILE_NAME;
 
 use crate::active_file::ActiveFile;
 use crate::appender::Appender;
@@ -23,7 +24,6 @@ use crate::segment_files::parse_file_name;
 use crate::writer::FileWriter;
 use crate::{LogReader, StorageError};
 
-pub const LOG_FILE_NAME: &str = "chain.log";
 pub const TEMPORARY_LOG_FILE_NAME: &str = "chain.new";
 pub const TEMPORARY_BLOCKS_FILE_NAME: &str = "blocks.new";
 

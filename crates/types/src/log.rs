@@ -5,6 +5,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::merkle::MerkleTree;
 use crate::{Blob, Block, Digest, Height, QuorumCertificate, Rank, Shard, TimeoutCertificate, View};
 
+/// The file of a node's newest segment. It is defined here for the tools that must not link the storage crate.
+pub const LOG_FILE_NAME: &str = "chain.log";
+
 /// Whether a validator can trust its own record of what it has voted for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Recovery {

@@ -1,5 +1,7 @@
 """Requests to whichever of a network's gateways answers."""
 
+from __future__ import annotations
+
 import time
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
