@@ -13,7 +13,7 @@ import pytest
 
 from harness.app_run import AppRun
 from harness.conditions import require_setup, wait_until
-from harness.fleet import TOKEN_VARIABLE, Fleet, format_loopback_host, wait_for_exits
+from harness.fleet import TOKEN_VARIABLE, Fleet, format_loopback_host, get_unpassed_verdicts, wait_for_exits
 from harness.namespaces import BRIDGE_ADDRESSES
 from harness.network import Network
 from harness.processes import BINARY, is_running, run_process, run_tool, send_signal
@@ -140,10 +140,8 @@ def test_restarted_machine_rejoins_and_empty_one_is_a_replacement(fleet):
         assert (history["is_replacement"], history["incarnation"] != incarnation) == (is_empty, is_empty)
     assert network.read_values() == [0, *[BET["data"]] * 3]
     # The gateway's machine has lost its part of the trace. A restarted controller lacks the timeline.
-    checks = run.finish_run()["checks"]
-    verdicts = {check["name"]: check["verdict"] for check in checks if check["verdict"] != "passed"}
-    assert verdicts.pop("timeline", "inconclusive") == "inconclusive"
-    assert verdicts == {"requests": "inconclusive"}
+    expected = {"requests": "inconclusive"} | network.get_timeline_verdicts([0, 1])
+    assert get_unpassed_verdicts(run.finish_run()) == expected
 
 
 def test_detached_network_stops_resumes_and_is_restored_from_a_snapshot(stack, tmp_path, fleet):
@@ -296,7 +294,10 @@ def test_failed_supervisor_ends_its_join(fleet):
     assert not any(map(is_running, pids))
     fleet.join_machine(3).wait_for_message("has started")
     network.save_values([0])
-    assert run.finish_run()["verdict"] == "passed"
+    network.assert_command("status", "--wait", "60s")
+    expected = network.get_timeline_verdicts([3])
+    report = run.finish_run()
+    assert (report["verdict"], get_unpassed_verdicts(report)) == ("inconclusive" if expected else "passed", expected)
 
 
 @pytest.mark.needs("root")

@@ -6,12 +6,13 @@ import shutil
 import signal
 import subprocess
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 
 from harness.conditions import require_setup, wait_until
 from harness.connections import send_request
-from harness.fleet import APP_COMMAND, TOKEN_VARIABLE, Fleet, wait_for_exits
+from harness.fleet import APP_COMMAND, TOKEN_VARIABLE, Fleet, get_unpassed_verdicts, wait_for_exits
 from harness.namespaces import run_ip_commands
 from harness.processes import list_process_tree, run_process, run_tool, send_signal, start_process
 
@@ -116,6 +117,12 @@ def is_gateway(pid):
     return "gateway-http" in run_process("sh", "-c", f"cat /proc/{pid}/task/*/comm").stdout
 
 
+def list_machine_indexes(network, pids):
+    """Of the machines of `network` whose validators are among `pids`."""
+    hosts = {urlsplit(node["url"]).hostname for node in network.get_state()["validators"] if node["pid"] in pids}
+    return [index for index, machine in enumerate(network.descriptor["machines"]) if machine["host"] in hosts]
+
+
 def test_runs_share_a_cluster_and_remove_their_jobs(cluster):
     runs = [cluster.start_run(CLIENT_COUNT) for _ in range(3)]
     networks = [run.read_network() for run in runs]
@@ -129,6 +136,8 @@ def test_runs_share_a_cluster_and_remove_their_jobs(cluster):
     # A gateway's machine takes its part of the trace with it, which rightly makes the run inconclusive.
     trees = [tree for tree in map(list_process_tree, join_pids) if not any(map(is_gateway, tree))]
     assert len(trees) == len(join_pids) - len(networks)
+    restarted_indexes = [list_machine_indexes(network, trees[0]) for network in networks]
+    assert sorted(map(len, restarted_indexes)) == [0, 0, 1]
     send_signal(trees[0], signal.SIGKILL)
     assert wait_until(lambda: set(cluster.list_join_pids()) - set(join_pids), 60)
     for index, network in enumerate(networks):
@@ -136,7 +145,11 @@ def test_runs_share_a_cluster_and_remove_their_jobs(cluster):
         assert network.read_values() == [index]
 
     pids = cluster.list_task_pids()
-    assert [run.finish_run()["verdict"] for run in runs] == ["passed"] * 3
+    for run, network, indexes in zip(runs, networks, restarted_indexes, strict=True):
+        expected = network.get_timeline_verdicts(indexes)
+        report = run.finish_run()
+        assert get_unpassed_verdicts(report) == expected
+        assert report["verdict"] == ("inconclusive" if expected else "passed")
     assert cluster.call_api("/v1/jobs") == []
     assert wait_for_exits(pids)
     assert not list(cluster.agent_directory.glob("agent*/alloc/*/join/local/data/keys"))

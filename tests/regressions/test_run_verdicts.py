@@ -24,10 +24,6 @@ def start_fleet_run(stack, tmp_path):
     return start_fleet_run
 
 
-def find_controller(network):
-    return int(network.call_control("/v1/machine/controller").require_body())
-
-
 @pytest.mark.parametrize("blocked_path", ["report", "report/report.json/file", "report/trace.jsonl/file"])
 def test_run_fails_if_its_report_cannot_be_written(tmp_path, start_run, blocked_path):
     run = start_run(options=["--report-dir", "report"])
@@ -51,7 +47,7 @@ def test_loss_of_the_controller_passes_no_run_with_a_finding(start_fleet_run, ma
     network.retry_write().require_body()
     network.get_json("/v1/records", role="validators", index=0)
     require_setup(wait_until(lambda: "unverified_read" in network.list_verdicts(), 30), "no finding is proven")
-    joins[find_controller(network)].kill_processes()
+    joins[network.get_controller_index()].kill_processes()
     assert run.finish_run()["verdict"] != "passed"
     assert run.process.returncode != 0
 
@@ -73,7 +69,7 @@ def test_reboot_of_the_controller_keeps_an_untested_fault(start_fleet_run):
     require_setup(wait_until(lambda: not network.get_state()["faults"], 30), "the fault has not ended")
     # A machine that starts within 1 s of a fault's end still gets that fault.
     time.sleep(2)
-    index = find_controller(network)
+    index = network.get_controller_index()
     joins[index].kill_processes()
     fleet.join_machine(index).wait_for_message("this machine has started")
     network.require_command("status", "--wait", "60s")

@@ -24,6 +24,10 @@ def wait_for_exits(pids, timeout_s=30):
     return wait_until(lambda: not any(map(is_running, pids)), timeout_s)
 
 
+def get_unpassed_verdicts(report):
+    return {check["name"]: check["verdict"] for check in report["checks"] if check["verdict"] != "passed"}
+
+
 class Command:
     """A `wildgate` process whose standard error goes to a file."""
 

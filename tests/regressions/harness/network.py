@@ -93,6 +93,17 @@ class Network:
         headers = self.build_headers("control_token")
         return send_request(self.descriptor["control_url"], path, body, headers, method, timeout_s=60)
 
+    def get_controller_index(self):
+        def list_controllers():
+            response = self.call_control("/v1/machine/controller")
+            return [int(response.body)] if response.status == 200 and response.body is not None else []
+
+        return require_setup(wait_until(list_controllers, 60), "no controller is elected")[0]
+
+    def get_timeline_verdicts(self, restarted_indexes):
+        """What a run must report about its timeline after those machines have restarted."""
+        return {"timeline": "inconclusive"} if self.get_controller_index() in restarted_indexes else {}
+
     def read_trace(self):
         """Returns all entries of the trace."""
         entries, query = [], ""
