@@ -42,10 +42,12 @@ A machine answers from logs that it has read after the asking supervisor started
 | The size of `receipt.bin` | `rsync` copies it, but a restore in place rolls it back. |
 | An extended attribute per block | NFS and older tmpfs have none. |
 | Renaming the marker itself | It is listed before any log is read, which would make it exact. But under load it is gone when `cp` reaches it, and `rm -rf` of a running network would fail on the new name. |
-| **Renaming an empty file in its own subdirectory** | Chosen. Only microseconds lie between that listing and the file. `cp` leaves the later name, `rsync --delete` creates a file with a new creation time, and the rename is also a [fence](bugs/superseded-network-issues-lost-receipts.md). |
+| **Renaming an empty file in its own subdirectory** | Chosen. For `cp` and `tar`, only microseconds lie between that listing and the file. `cp` leaves the later name, `rsync --delete` creates a file with a new creation time, and the rename is also a [fence](bugs/superseded-network-issues-lost-receipts.md). |
 
 These were compared on paper. One difficulty remained: `cp` may reach the subdirectory after the logs, and its name is then of a record from during the copy. Refusing that would have refused about every
 second `cp -a` under load, which the manual promises to restore. The copy's own creation times show the order, so `--from` ignores the names if a log was created before their directory. `rsync` goes by name, and creates it first.
+
+`rsync` opens the file long after it has listed it. With 31 validators under load, it missed the name in 2 of 4 copies and exited with 24. `--from` then only warns that the copy is not proven complete.
 
 ### The cost of the rename
 
@@ -64,6 +66,7 @@ That is 0.2% of a receipt's latency and 0.4% of a core.
 
 Without creation times, a file that `rsync --delete` has created again differs from the original only in its inode number. Comparing that would refuse killed networks after a remount,
 which renumbers the inodes on those same file systems. `test_copy_over_killed_original_without_creation_times_is_refused` is the expected failure.
+A second hard link to the file, which `rsync` without `-H` would separate, could narrow this. It is untried: some of those file systems have no links, or number each link separately.
 
 The snapshot of a whole machine's file system keeps the marker. If no machine with later blocks answers at its start, it equals a machine that was switched off at that moment, in every byte and every message.
 A launch that refused it would refuse each resume without all machines.

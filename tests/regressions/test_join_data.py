@@ -126,3 +126,14 @@ def test_short_join_token_is_refused(fleet):
     for command in fleet.join_machine(0, *options), fleet.start_launch("run", 2, "--validators", 4, *options):
         assert command.wait_for_exit() == 1
         assert f"{TOKEN_VARIABLE} has length 15; expected at least 16" in command.read_errors()
+
+
+def test_machine_without_a_network_does_not_wait_for_its_orphan_timeout(fleet):
+    """The tasks of `up --launcher nomad` have such a timeout, and `down` cannot end them before the launch."""
+    launch = fleet.start_launch("up", 2, "--validators", 4, "--data-dir", fleet.directory / "net")
+    require_setup(wait_until((fleet.directory / "net/rendezvous.json").exists, 60), "the rendezvous has not started")
+    machine = fleet.join_machine(0, "--join-timeout", "3s", "--orphan-timeout", "87600h")
+    machine.wait_for_message("joined as")
+    launch.kill_processes()
+    assert machine.wait_for_exit(30) == 1
+    assert "has been unreachable for 3s" in machine.read_errors()

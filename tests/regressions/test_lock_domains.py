@@ -139,6 +139,13 @@ def test_superseded_network_issues_lost_receipts(stack, networks):
     assert other.read_values() == [0, 1, 2]
 
 
+def remove_lease_and_marker(network):
+    """Release 0.4.0 wrote neither."""
+    history_path = network.directory / "history.json"
+    history_path.write_text(json.dumps(json.loads(history_path.read_text()) | {"marker": None}))
+    (network.directory / "supervisor.lease").unlink()
+
+
 @pytest.mark.parametrize("has_lease", [True, False], ids=["frozen_supervisor", "earlier_release"])
 def test_launch_is_refused_while_the_logs_grow(stack, networks, has_lease):
     network, other = networks
@@ -146,13 +153,22 @@ def test_launch_is_refused_while_the_logs_grow(stack, networks, has_lease):
     stack.enter_context(kill_at_exit(supervisor_pid))
     send_signal([supervisor_pid], signal.SIGSTOP)
     if not has_lease:
-        history_path = network.directory / "history.json"
-        history_path.write_text(json.dumps(json.loads(history_path.read_text()) | {"marker": None}))
-        (network.directory / "supervisor.lease").unlink()
+        remove_lease_and_marker(network)
     with repeat_in_background(network.write_records, 0.05):
         result = other.launch_nodes()
     assert (result.returncode, "already running" in result.stderr) == (1, True), result.stderr
     network.save_values([3])
+
+
+@pytest.mark.open_bug("a second network was started")
+@pytest.mark.parametrize("networks", ["source"], indirect=True)
+def test_launch_beside_an_idle_network_of_an_earlier_release_is_refused(stack, networks):
+    network, other = networks
+    pids = list_process_tree(network.descriptor["supervisor_pid"])
+    stack.enter_context(kill_at_exit(pids[0]))
+    send_signal(pids, signal.SIGSTOP)
+    remove_lease_and_marker(network)
+    assert other.launch_nodes().returncode == 1, "a second network was started"
 
 
 def test_temporary_directory_is_removed_only_once_abandoned(stack, mount_points):

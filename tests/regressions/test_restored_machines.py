@@ -1,5 +1,6 @@
 """A backup of a machine starts only if the other machines show that it cannot fork the log."""
 
+import os
 import shutil
 
 import pytest
@@ -15,6 +16,11 @@ def stop_machines(machines):
         machine.launcher = None
 
 
+def create_backups(machines, copy_option="-a"):
+    for machine in machines:
+        run_tool("cp", copy_option, machine.directory, machine.directory.with_suffix(".backup"))
+
+
 def start_with_backups(create_cluster, machine_count, copy_option="-a"):
     """Returns a stopped cluster with one record, and a backup beside each machine's directory."""
     cluster = create_cluster(machine_count, has_namespaces=False)
@@ -23,8 +29,7 @@ def start_with_backups(create_cluster, machine_count, copy_option="-a"):
     cluster.wait_for_ready()
     cluster.save_values([0])
     stop_machines(cluster.machines)
-    for machine in cluster.machines:
-        run_tool("cp", copy_option, machine.directory, machine.directory.with_suffix(".backup"))
+    create_backups(cluster.machines, copy_option)
     return cluster
 
 
@@ -112,3 +117,82 @@ def test_older_logs_in_the_original_directory_are_refused(create_cluster):
     cluster.start_machines(others)
     require_setup(wait_until(lambda: others[0].call_control("/v1/network").status == 200, 60), "no status")
     assert "has older logs" in str(restored.boot_machine())
+
+
+def crash_beside_lagging_validator(cluster, disk):
+    """Validators 1 and 3 then lack the last blocks. Of two machines, the second has both."""
+    cluster.inject_fault("crash", validators=[1])
+    for value in range(1, 30):
+        cluster.retry_write([build_bet(value)]).require_body()
+    cluster.inject_fault("crash", validators=[3], disk=disk)
+
+
+@pytest.mark.parametrize(
+    ("machine_count", "is_moved", "disk"),
+    [(2, False, "rollback"), (2, True, "rollback"), (4, True, "rollback"), (2, True, "wipe")],
+)
+def test_disk_fault_prevents_no_resume(start_cluster, machine_count, is_moved, disk):
+    cluster = start_cluster(machine_count, validator_count=4)
+    cluster.save_values([0])
+    crash_beside_lagging_validator(cluster, disk)
+    stop_machines(cluster.machines)
+    if is_moved:
+        create_backups(cluster.machines)
+        restore_backups(cluster.machines)
+    assert [machine.boot_machine() for machine in cluster.machines] == [None] * machine_count
+    cluster.wait_for_ready()
+    cluster.retry_write([build_bet(30)]).require_body()
+    assert cluster.read_values() == list(range(31))
+
+
+def test_backup_of_a_rolled_back_validator_that_has_recovered_is_behind(start_cluster):
+    cluster = start_cluster(4, validator_count=4)
+    cluster.save_values([0])
+    crash_beside_lagging_validator(cluster, "rollback")
+    stop_machines(cluster.machines)
+    witnesses, restored_machines = cluster.machines[::2], cluster.machines[1::2]
+    create_backups(restored_machines)
+    cluster.start_machines(cluster.machines)
+    cluster.wait_for_ready()
+    require_setup(wait_until(lambda: not cluster.list_lost_validators(), 60), "validator 3 has not recovered")
+    cluster.retry_write().require_body()
+    stop_machines(cluster.machines)
+    restore_backups(restored_machines)
+    cluster.start_machines([*witnesses, restored_machines[0]])
+    assert "an earlier backup" in str(restored_machines[1].boot_machine())
+
+
+@pytest.mark.parametrize("extension", ["blocks", "data"])
+def test_backups_without_segments_are_refused(start_cluster, extension):
+    cluster = start_cluster(4, '[tuning]\nsegment_size = "256KiB"', validator_count=4)
+    log_paths = [path for machine in cluster.machines for path in machine.directory.glob("*/*/chain.log")]
+
+    def has_sealed():
+        cluster.save_values([os.urandom(24 << 10).hex()])
+        # The log refers to a segment before the next one is written.
+        return all(len(list(path.parent.glob("*.blocks"))) > 1 for path in log_paths)
+
+    def restore_without_files(machines):
+        for machine in machines:
+            shutil.rmtree(machine.directory)
+            ignore_files = shutil.ignore_patterns(f"*.{extension}")
+            shutil.copytree(machine.directory.with_suffix(".backup"), machine.directory, ignore=ignore_files)
+
+    require_setup(wait_until(has_sealed, 90), "a node has not sealed two segments")
+    values = cluster.read_values()
+    stop_machines(cluster.machines)
+    create_backups(cluster.machines)
+    restore_without_files(cluster.machines)
+    *others, last = cluster.machines
+    cluster.start_machines(others)
+    assert "too few nodes of all machines have the sealed block or records" in str(last.boot_machine())
+    assert cluster.retry_write(timeout_s=3).status != 200, "a log without its first records was extended"
+
+    # The gateway's machine has every block and record.
+    for machine in others:
+        machine.kill_processes()
+    restore_backups(cluster.machines[:1])
+    restore_without_files(cluster.machines[1:])
+    cluster.start_machines(cluster.machines)
+    cluster.retry_write([build_bet(0)], timeout_s=90).require_body()
+    assert cluster.read_values() == [*values, 0]

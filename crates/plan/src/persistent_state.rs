@@ -74,7 +74,7 @@ impl PersistentFaultState {
     }
 
     /// The validators that have been rolled back, and have not caught up yet.
-    pub(crate) fn list_rolled_back(&self) -> BTreeSet<u16> {
+    pub fn list_rolled_back(&self) -> BTreeSet<u16> {
         let is_rolled_back = |index: &u16| {
             self.state_losses.get(index).is_some_and(|losses| losses.rollback_number > losses.recovered_count)
         };

@@ -134,7 +134,12 @@ impl Machine {
                 contact_time = Instant::now();
             }
             let JoinOptions { rendezvous, join_timeout, orphan_timeout, .. } = &self.options;
-            let duration = if self.launch_id.is_some() { *orphan_timeout } else { *join_timeout };
+            // Before the launch, `down` cannot end this process, and there is no node to keep running.
+            let duration = match self.launch_id {
+                Some(_) if self.has_launched => *orphan_timeout,
+                Some(_) => *orphan_timeout.min(join_timeout),
+                None => *join_timeout,
+            };
             ensure!(
                 contact_time.elapsed() < duration,
                 "the rendezvous at {rendezvous} has been unreachable for {duration:?}: {error}"

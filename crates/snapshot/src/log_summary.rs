@@ -10,6 +10,7 @@ use wildgate_directory::role::Role;
 use wildgate_scenario::Scenario;
 use wildgate_types::{Height, History, Peer, Rank};
 
+use crate::log_coverage::LogCoverage;
 use crate::node_log::NodeLog;
 use crate::run_in_thread_pool;
 use crate::stored_logs::StoredLogs;
@@ -39,6 +40,10 @@ pub struct LogSummary {
     pub positions: BTreeMap<u16, LogPosition>,
     /// A confirmed block that no validator's log has.
     pub missing_block: Option<ConfirmedBlock>,
+    /// For each log of a validator or a gateway. `None` if one is unreadable, and so may have any record.
+    pub coverage: Option<Vec<LogCoverage>>,
+    /// A sealed height whose block or records too few logs of all machines have.
+    pub lost_height: Option<Height>,
 }
 
 impl NodeLog {
@@ -50,11 +55,12 @@ impl NodeLog {
     }
 }
 
-/// `confirmed_blocks` has the last one of each machine.
+/// `confirmed_blocks` has the last one of each machine. `other_coverage` is that of all other machines, if it is known.
 pub fn summarize_logs(
     data_dir: &DataDir,
     scenario: &Scenario,
     confirmed_blocks: &[ConfirmedBlock],
+    other_coverage: Option<&[LogCoverage]>,
 ) -> Result<LogSummary> {
     run_in_thread_pool(|| {
         // A restore over the directory leaves the log of a gateway that was adopted later.
@@ -73,7 +79,19 @@ pub fn summarize_logs(
             height: log.reader.get_committed_height(),
             rank: log.certificate.as_ref().map(|certificate| certificate.vote.rank).unwrap_or_default(),
         };
+        let read_coverage = || {
+            let open_log = |gateway| NodeLog::open_log(&stored.committee, data_dir, gateway).transpose();
+            let gateway_logs: Vec<_> =
+                scenario.list_identities(Role::Gateway).filter_map(open_log).collect::<Result<_>>()?;
+            let logs = gateway_logs.iter().chain(&stored.logs);
+            logs.map(|log| log.read_coverage(data_dir)).collect::<Result<Vec<_>>>()
+        };
+        let coverage = read_coverage().ok();
         Ok(LogSummary {
+            lost_height: (coverage.as_ref().zip(other_coverage)).and_then(|(own, others)| {
+                stored.find_uncovered_height(&Vec::from_iter(own.iter().chain(others)))
+            }),
+            coverage,
             end: stored.logs.iter().map(get_end).fold(LogPosition::default(), LogPosition::merge_with),
             positions: stored.logs.iter().filter_map(measure_log).collect(),
             missing_block: (confirmed_blocks.iter())

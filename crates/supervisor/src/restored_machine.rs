@@ -7,6 +7,7 @@
 //! unless the copies and the machines that do not answer have at most `f` validators together. A snapshot of a file system
 //! looks like the original, so any machine with more than `f` validators also compares its logs with those that answer.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -19,8 +20,9 @@ use wildgate_control::history::MachineHistory;
 use wildgate_control::settings::Settings;
 use wildgate_directory::receipt_file::read_receipt_blocks;
 use wildgate_directory::role::Role;
+use wildgate_plan::PersistentFaultState;
 use wildgate_scenario::fault::Disk;
-use wildgate_snapshot::{LogPosition, LogSummary, summarize_logs};
+use wildgate_snapshot::{LogCoverage, LogPosition, LogSummary, summarize_logs};
 use wildgate_types::Height;
 use wildgate_types::counts::format_count;
 
@@ -42,6 +44,10 @@ pub(crate) struct LogEvidence {
     waiting_positions: Vec<LogPosition>,
     /// Those of its validators that have started from a copy, and have not caught up.
     started_positions: Vec<LogPosition>,
+    /// Those of its waiting validators that `lasting` has as rolled back, until `resolve_rollbacks`.
+    rolled_back_positions: BTreeMap<u16, LogPosition>,
+    lasting: PersistentFaultState,
+    coverage: Option<Vec<LogCoverage>>,
 }
 
 #[derive(Deserialize)]
@@ -93,6 +99,26 @@ fn find_end<'a>(evidence: impl IntoIterator<Item = &'a LogEvidence>) -> LogPosit
     evidence.into_iter().map(get_end).fold(LogPosition::default(), LogPosition::merge_with)
 }
 
+/// A rollback that the fault limit has counted shows no backup, so up to `f` such validators are not behind. A backup can
+/// still list a validator that has recovered since, which the other machines know. Returns the counted validators.
+fn resolve_rollbacks(own: &mut LogEvidence, others: &mut [LogEvidence], fault_limit: usize) -> BTreeSet<u16> {
+    let end = find_end(others.iter().chain([&*own]));
+    let mut lasting = own.lasting.clone();
+    others.iter().for_each(|other| lasting.merge_facts(&other.lasting));
+    let indexes =
+        others.iter().chain([&*own]).flat_map(|machine| machine.rolled_back_positions.keys().copied());
+    let mut counted_indexes = &BTreeSet::from_iter(indexes) & &lasting.list_rolled_back();
+    if counted_indexes.len() > fault_limit {
+        counted_indexes.clear();
+    }
+    for machine in others.iter_mut().chain([own]) {
+        for (index, position) in std::mem::take(&mut machine.rolled_back_positions) {
+            machine.waiting_positions.push(if counted_indexes.contains(&index) { end } else { position });
+        }
+    }
+    counted_indexes
+}
+
 /// `unanswered_count` is that of the validators on the machines without `others`, or `None` if there are no such machines.
 fn decide_start(
     own: &LogEvidence,
@@ -136,10 +162,14 @@ impl Supervisor {
         let end =
             LogPosition { height: reported_heights.fold(summary.end.height, Height::max), ..summary.end };
         let (hostile, unproven) = (state.history.lasting.list_hostile(), &state.history.unproven_validators);
-        let mut evidence = LogEvidence { confirmed_block, end, ..LogEvidence::default() };
+        let (lasting, coverage) = (state.history.lasting.clone(), summary.coverage.clone());
+        let rolled_back = lasting.list_rolled_back();
+        let mut evidence = LogEvidence { confirmed_block, end, lasting, coverage, ..LogEvidence::default() };
         for (index, position) in summary.positions.iter().filter(|(index, _)| !hostile.contains(index)) {
             if unproven.get(index) == Some(&Disk::Rollback) && !is_waiting {
                 evidence.started_positions.push(*position);
+            } else if is_waiting && rolled_back.contains(index) && !unproven.contains_key(index) {
+                evidence.rolled_back_positions.insert(*index, *position);
             } else if is_waiting {
                 evidence.waiting_positions.push(*position);
             }
@@ -159,7 +189,7 @@ impl Supervisor {
             let mut cache = cache.lock();
             let entry = match cache.take().filter(|(time, _)| Some(*time) >= min_time) {
                 Some(entry) => entry,
-                None => (Instant::now(), summarize_logs(&data_dir, &scenario, &[])?),
+                None => (Instant::now(), summarize_logs(&data_dir, &scenario, &[], None)?),
             };
             anyhow::Ok(cache.insert(entry).1.clone())
         };
@@ -187,15 +217,30 @@ impl Supervisor {
         let responses = join_all(machines.clone().map(|machine| self.fetch_log_evidence(machine))).await;
         let unanswered = machines.zip(&responses).filter(|(_, response)| response.is_err());
         let unanswered = Vec::from_iter(unanswered.map(|(machine, _)| machine));
-        let others = Vec::from_iter(responses.into_iter().flatten());
+        let mut others = Vec::from_iter(responses.into_iter().flatten());
 
         let (data_dir, scenario) = (self.environment.data_dir.clone(), settings.scenario.clone());
         let own_block = self.list_confirmations()?.into_iter().max();
         let blocks = Vec::from_iter(others.iter().filter_map(|other| other.confirmed_block).chain(own_block));
-        let summary =
-            tokio::task::spawn_blocking(move || summarize_logs(&data_dir, &scenario, &blocks)).await??;
+        let coverage: Option<Vec<_>> = others.iter().map(|other| other.coverage.clone()).collect();
+        let coverage = coverage.filter(|_| unanswered.is_empty()).map(|coverage| coverage.concat());
+        let read_summary = move || summarize_logs(&data_dir, &scenario, &blocks, coverage.as_deref());
+        let summary = tokio::task::spawn_blocking(read_summary).await??;
+        if let Some(height) = summary.lost_height {
+            bail!(
+                "the network cannot recover: too few nodes of all machines have the sealed block or records of height \
+                 {height}; restore the files *.blocks and *.data beside each log, or use --from SNAPSHOT for a new network"
+            );
+        }
+        let mut own = self.create_evidence(&summary, true)?;
+        let unanswered_count = (is_copy && !unanswered.is_empty())
+            .then(|| unanswered.iter().map(|machine| count_validators(settings, *machine)).sum());
+        let fault_limit = settings.scenario.get_fault_limit().into();
+        let counted_indexes = resolve_rollbacks(&mut own, &mut others, fault_limit);
+        // Of more than `f` validators, one has voted for each block. A wipe or a counted rollback may have removed it.
+        let voter_count = summary.positions.keys().filter(|index| !counted_indexes.contains(index)).count();
         if let Some(ConfirmedBlock { height, record_count, .. }) =
-            summary.missing_block.filter(|_| is_copy && exceeds_fault_limit(settings))
+            summary.missing_block.filter(|_| is_copy && voter_count > fault_limit)
         {
             bail!(
                 "the network cannot recover: this directory is an earlier backup, which lacks block {height} of the \
@@ -203,10 +248,6 @@ impl Supervisor {
                 format_count(record_count, "record")
             );
         }
-        let own = self.create_evidence(&summary, true)?;
-        let unanswered_count = (is_copy && !unanswered.is_empty())
-            .then(|| unanswered.iter().map(|machine| count_validators(settings, *machine)).sum());
-        let fault_limit = settings.scenario.get_fault_limit().into();
         match decide_start(&own, &others, unanswered_count, fault_limit) {
             Decision::Start => {}
             Decision::Wait => {
@@ -223,10 +264,9 @@ impl Supervisor {
         let state = &mut *self.state.lock();
         let mut history = state.history.clone();
         if std::mem::take(&mut history.awaits_confirmations) {
-            let behind = summary
-                .positions
-                .iter()
-                .filter(|(_, stored)| stored.is_behind(end) || !unanswered.is_empty());
+            let behind = (summary.positions.iter()).filter(|(index, stored)| {
+                (stored.is_behind(end) && !counted_indexes.contains(index)) || !unanswered.is_empty()
+            });
             history.unproven_validators.extend(behind.map(|(index, _)| (*index, Disk::Rollback)));
         }
         self.store_history(state, history)?;
@@ -294,6 +334,7 @@ mod tests {
                 end: positions.iter().copied().reduce(LogPosition::merge_with).unwrap(),
                 waiting_positions: select_positions(!self.has_started),
                 started_positions: select_positions(self.has_started),
+                ..LogEvidence::default()
             }
         }
     }
