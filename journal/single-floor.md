@@ -25,6 +25,7 @@ The rejected options were reasoned about, and not built.
 
 - The first plan left the records of 0.5.0 in the gateways' logs, with 503 after a wipe. That kept the worst bug for every upgraded network, so the archive replaced it.
 - The upgrade first started the log after the last lost *record*. Batches without records also have payloads, and a snapshot then skipped a whole prefix for a lost one. It now starts after the last lost payload.
+- The archive first identified a payload by its height alone, and so [served those of another history](bugs/second-upgrade-serves-abandoned-history.md).
 - The ages first stayed in `index.json`. A write of them at a stop could race with a removal and restore the former floor, whose files were already gone.
 
 ## Cost
@@ -44,6 +45,6 @@ Test suites shared those cores for most of the run. Its p99 of 385 ms (105 ms in
 ## What stays
 
 - The final audit cannot read removed history again. It is audited before its removal, and the checksum protects those totals. An export's checkpoint is signed by its exporter, since no block proves it.
-- The archive has as many copies as release 0.5.0 had, and nothing repairs it.
+- The archive has as many copies as release 0.5.0 had, so [only with several gateways](bugs/archive-is-not-repaired.md) can it be repaired.
 - Damage that a prefix file of 0.5.0 had before the upgrade is found only if it changes the height or the hash.
 - Until its first launch, a directory of 0.5.0 can be copied only from the end of a stored prefix. The command names the heights that it leaves out.

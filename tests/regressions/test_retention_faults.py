@@ -167,3 +167,26 @@ def test_no_fault_moves_the_floor_or_changes_a_retained_record(create_network, a
     wait_for_removal_step(run.network)
     run.check_nodes("the last fault")
     run.network.assert_command("audit")
+
+
+def test_faults_of_both_gateways_leave_every_retained_record(create_network):
+    """The seeded faults damage only stopped nodes, at any offset, and have one outage."""
+    run = FaultRun(create_network, 4)
+    for index in (1, 0):
+        fault_id = run.crash_node("gateways", index)
+        run.raise_floor(index=1 - index)
+        run.network.end_fault(fault_id)
+        run.check_nodes(f"the outage of gateway {index}")
+
+    for index in range(2):
+        directory = run.network.directory / f"gateways/{index}"
+        run.select_file(directory, "*.blocks")
+        path = max(directory.glob("*.blocks"))
+        flip_bit(path, path.stat().st_size - 10)
+    run.check_nodes("damaged blocks of the running gateways")
+
+    run.network.require_command("down")
+    for index in range(2):
+        flip_bit(run.network.directory / f"gateways/{index}/chain.log", 100)
+    run.network.assert_launch()
+    run.check_nodes("a damaged first frame of each gateway's log")

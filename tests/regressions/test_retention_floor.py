@@ -234,6 +234,17 @@ def test_text_logs_keep_only_their_last_lines(start_network):
     assert path.stat().st_size < 256 << 10
 
 
+@pytest.mark.open_bug("the file has no second copy")
+@pytest.mark.parametrize("name", ["genesis.json", "settings.json", "history.json"])
+def test_network_resumes_without_one_of_its_shared_files(start_network, name):
+    network = start_network(SCENARIO)
+    network.save_values(["first"])
+    network.require_command("down")
+    (network.directory / name).unlink()
+    assert network.launch_nodes().returncode == 0, "the file has no second copy"
+    assert network.read_values() == ["first"]
+
+
 @pytest.mark.open_bug("the checkpoint has grown")
 def test_checkpoint_does_not_keep_the_rounds_of_removed_draws(start_network):
     network, sizes = start_network(f'beacon_mode = "on_demand"\n{SCENARIO}'), []

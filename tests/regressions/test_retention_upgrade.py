@@ -1,11 +1,15 @@
 """A directory and a snapshot of release 0.5.0 with two floors open whole. See crates/cli/tests/fixtures/README.md."""
 
+import hashlib
 import json
+import re
 import shutil
+import struct
+import zlib
 
 import pytest
 
-from harness.conditions import wait_until
+from harness.conditions import require_setup, wait_until
 from harness.copies import assert_launch_is_refused
 from harness.processes import REPOSITORY, run_process
 from harness.retention import flip_bit, read_prefix_heights, read_records, wait_for_removal_step, write_until
@@ -13,6 +17,8 @@ from harness.retention import flip_bit, read_prefix_heights, read_records, wait_
 FIXTURE = REPOSITORY / "crates/cli/tests/fixtures/release-0.5.0/retain"
 RESPONSES = json.loads((FIXTURE / "responses.json").read_text())
 FIRST_POSITION, RECORDS = RESPONSES["first_position"], RESPONSES["records"]
+# The offset, the size and the checksum of a body in a `.data` file.
+SLOT = struct.Struct("<QII")
 NODES = [{"role": "gateways", "index": 0}, {"role": "gateways", "index": 1}, {"role": "validators", "index": 0}]
 
 
@@ -145,3 +151,121 @@ def test_keys_of_records_without_shards_survive_restores_and_wipes(stored_networ
     network.restart_gateway(gateways=[0, 1], disk="wipe")
     for write in writes:
         assert_reused_key(write)
+
+
+def read_archive(network, index):
+    return {path.name: path.read_bytes() for path in network.directory.glob(f"retention-archive/{index}/*.data")}
+
+
+def restore_fixture_over_upgrade(network):
+    """Leaves the archive of the upgrade beside the files of release 0.5.0."""
+    network.assert_launch()
+    network.require_command("down")
+    shutil.copytree(FIXTURE / "data", network.directory, dirs_exist_ok=True)
+
+
+def write_foreign_file(network, index, first_height, last_height):
+    """Writes a valid file in which each height has the body of the fixture's first one, and so of another block."""
+    content = min(read_archive(network, index).items())[1]
+    offset, size, _ = SLOT.unpack_from(content)
+    body, slot_count = content[offset : offset + size], last_height + 1 - first_height
+    key = hashlib.sha256(bytes.fromhex(network.descriptor["network_id"]) + struct.pack("<Q", first_height)).digest()
+    slots = [SLOT.pack(slot_count * SLOT.size, size, zlib.crc32(key + body, slot)) for slot in range(slot_count)]
+    path = network.directory / f"retention-archive/{index}/{first_height:010}-{last_height:010}.data"
+    path.write_bytes(b"".join(slots) + body)
+
+
+def test_upgrade_replaces_the_archive_of_another_history(stored_network):
+    restore_fixture_over_upgrade(stored_network)
+    expected = read_archive(stored_network, 0)
+    for index in range(2):
+        write_foreign_file(stored_network, index, read_prefix_heights(stored_network)[1], 1_000)
+        for name in sorted(expected)[1:]:
+            (stored_network.directory / f"retention-archive/{index}/{name}").unlink()
+    stored_network.assert_launch()
+    check_records(stored_network)
+    assert read_archive(stored_network, 0) == expected
+
+
+def test_gateway_ignores_the_archived_payloads_of_another_block(stored_network):
+    stored_network.assert_launch()
+    stored_network.require_command("down")
+    write_foreign_file(stored_network, 0, read_prefix_heights(stored_network)[1], 1_000)
+    stored_network.assert_launch()
+    check_records(stored_network)
+
+
+def test_repeated_upgrade_completes_the_second_copy(stored_network):
+    restore_fixture_over_upgrade(stored_network)
+    shutil.rmtree(stored_network.directory / "retention-archive/1")
+    stored_network.assert_launch()
+    assert read_archive(stored_network, 1) == read_archive(stored_network, 0)
+
+
+def test_copies_of_the_archive_repair_each_other(stored_network):
+    stored_network.assert_launch()
+    stored_network.require_command("down")
+    expected = read_archive(stored_network, 0)
+    name, content = min(expected.items())
+    # The first and the last body.
+    for index, offset in enumerate([SLOT.unpack_from(content)[0], len(content) - 1]):
+        flip_bit(stored_network.directory / f"retention-archive/{index}/{name}", offset)
+    (stored_network.directory / f"retention-archive/1/{max(expected)}").unlink()
+    stored_network.assert_launch()
+    assert wait_until(lambda: read_archive(stored_network, 0) == read_archive(stored_network, 1) == expected, 120)
+
+
+def test_gateway_serves_the_second_copy_without_the_first(stored_network, tmp_path):
+    stored_network.assert_launch()
+    stored_network.require_command("down")
+    # The supervisor cannot restore a directory in place of a broken link.
+    directory = stored_network.directory / "retention-archive/0"
+    directory.symlink_to(directory.rename(tmp_path / "linked"))
+    stored_network.assert_launch()
+    shutil.rmtree(tmp_path / "linked")
+    stored_network.restart_gateway(gateways=[0, 1])
+    check_records(stored_network)
+
+
+def test_read_error_of_the_archive_loses_no_key(stored_network):
+    stored_network.assert_launch()
+    stored_network.inject_fault("gateway_crash", gateways=[1])
+    fault_id = stored_network.inject_fault("gateway_crash", gateways=[0], disk="wipe")
+    paths = [
+        stored_network.directory / f"retention-archive/{index}/{min(read_archive(stored_network, 0))}"
+        for index in range(2)
+    ]
+
+    def replace_with_link(path, target):
+        path.with_suffix(".link").symlink_to(target)
+        path.with_suffix(".link").replace(path)
+
+    def has_tried_to_read():
+        logs = "".join(path.read_text() for path in stored_network.directory.glob("logs/gateway-*.log"))
+        return re.search("writes are refused: cannot read|keys are unknown", logs)
+
+    intact_path = shutil.copy(paths[0], stored_network.directory / "intact")
+    for path in paths:
+        replace_with_link(path, path.name)
+    stored_network.end_fault(fault_id)
+    require_setup(wait_until(has_tried_to_read, 60), "no gateway has read the looping links")
+    for path in paths:
+        replace_with_link(path, intact_path)
+
+    write = next(write for write in RESPONSES["writes"] if write["receipt"]["first_position"] == FIRST_POSITION)
+    records = [{name: RECORDS[0][name] for name in ("kind", "key", "data")}]
+    assert stored_network.retry_write().status == 200
+    assert stored_network.write_records(records, write["idempotency_key"]).body == write["receipt"]
+
+
+@pytest.mark.open_bug("the archive has no second copy")
+def test_damaged_archive_of_one_gateway_loses_no_record(stored_network):
+    network, settings_path = stored_network, stored_network.directory / "settings.json"
+    settings_path.write_text(settings_path.read_text().replace('"gateways": 2', '"gateways": 1'))
+    network.start_nodes()
+    require_setup(len(network.descriptor["gateways"]) == 1, "the network has several gateways")
+    path = min(network.directory.glob("retention-archive/0/*.data"))
+    flip_bit(path, path.stat().st_size // 2)
+    network.restart_gateway()
+    network.wait_for_gateway()
+    assert read_records(network, FIRST_POSITION) == RECORDS, "the archive has no second copy"

@@ -465,10 +465,14 @@ fn read_gateway_requests(
         if !gateway.has_gateway_records(&block) {
             continue;
         }
-        let payloads = gateway.log.read_written_payloads(height);
+        let mut payloads = gateway.log.read_written_payloads(height);
         if payloads.is_none() && height < gateway.chain_index.read_retained().retention.first_shard_height {
-            check_lost_for_good(gateway, height)?;
-            continue;
+            // A read error is no loss, so it fails the update.
+            payloads = gateway.log.read_archived_payloads(&block)?;
+            if payloads.is_none() {
+                check_lost_for_good(gateway, height)?;
+                continue;
+            }
         }
         for (batch_index, (position, header)) in block.locate_headers().enumerate() {
             if gateway.is_gateway_batch(header) {

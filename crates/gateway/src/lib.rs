@@ -118,9 +118,7 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
     let (retention, log_maintenance) =
         (faults.borrow().retention, Maintenance::new(&config, committee.clone(), faults.clone()));
     let restored = history::restore_log(&config, &committee, retention, &http_listener).await?;
-    if let Err(error) = restored.0.open_archive(&faults.borrow().archive_dirs) {
-        tracing::warn!("the records without shards get 503: {error:#}");
-    }
+    restored.0.open_archive(&faults.borrow().archive_dirs)?;
     let request_faults = RequestFaults::new(&config, faults.clone(), recorder, ActivityLog::new())?;
     let crash_height = trace_config.crash_height;
     let gateway = start_gateway(

@@ -14,6 +14,7 @@ use anyhow::Context as _;
 use parking_lot::{Mutex, RwLock};
 use wildgate_checkpoint::{MaintainedLog, RestoredChain, open_log};
 use wildgate_client::Commit;
+use wildgate_directory::data_dir::ignore_not_found;
 use wildgate_node::node_process::StorageDamage;
 use wildgate_storage::{Archive, LOG_FILE_NAME, Log, LogReader, SharedLog, StorageError};
 use wildgate_types::{
@@ -79,10 +80,13 @@ impl LocalLog {
         Ok((log, chain))
     }
 
-    /// Makes the records without shards readable.
+    /// Makes the records without shards readable. An absent directory is an empty copy.
     pub fn open_archive(&self, directories: &[PathBuf]) -> anyhow::Result<()> {
-        let open_directory = |path| File::open(path).with_context(|| format!("cannot open {path:?}"));
-        let handles = directories.iter().map(open_directory).collect::<anyhow::Result<Vec<_>>>()?;
+        let mut handles = Vec::new();
+        for path in directories {
+            handles
+                .extend(ignore_not_found(File::open(path)).with_context(|| format!("cannot open {path:?}"))?);
+        }
         let paths = Vec::from_iter(
             handles.iter().map(|handle| format!("/proc/self/fd/{}", handle.as_raw_fd()).into()),
         );
@@ -91,7 +95,12 @@ impl LocalLog {
     }
 
     fn find_archive(&self, height: Height) -> Option<&Archive> {
-        Some(&self.archive.get()?.0).filter(|archive| archive.count_copies(height) > 0)
+        Some(&self.archive.get()?.0).filter(|archive| archive.covers_height(height))
+    }
+
+    /// `None` if no copy is intact. After an error one may be.
+    pub fn read_archived_payloads(&self, block: &Block) -> Result<Option<Vec<StoredPayload>>, StorageError> {
+        self.find_archive(block.get_height()).map_or(Ok(None), |archive| archive.read_payloads(block))
     }
 
     pub fn into_writer(self) -> Option<Log> {
@@ -219,8 +228,12 @@ impl LocalLog {
     }
 
     pub fn read_written_payloads(&self, height: Height) -> Option<Vec<StoredPayload>> {
-        if let Some(archive) = self.find_archive(height) {
-            return archive.read_payloads(height).inspect_err(|error| tracing::warn!("{error}")).ok()?;
+        if let Some(archive) = self.find_archive(height)
+            && let Ok(payloads @ Some(_)) = archive
+                .read_payloads(&self.read_block(height)?)
+                .inspect_err(|error| tracing::warn!("{error}"))
+        {
+            return payloads;
         }
         self.get_reader()?.read_valid_data(height, |data| match data {
             BlockData::Payloads(payloads) => (!has_placeholder(&payloads)

@@ -1,6 +1,7 @@
 //! The records whose shards release 0.5.0 has removed, and their move from the gateways' logs to the archive.
 
 use std::io::ErrorKind;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use wildgate_consensus::Checkpoint;
@@ -54,7 +55,7 @@ impl ArchivedRecords {
             return Ok(Some(Vec::new()));
         }
         let height = block.get_height();
-        if let Some(payloads) = self.archive.read_payloads(height)? {
+        if let Some(payloads) = self.archive.read_payloads(block)? {
             return Ok(Some(payloads));
         }
         for log in self.gateway_logs.iter().filter(|log| log.get_committed_height() >= height) {
@@ -88,12 +89,8 @@ impl ArchivedRecords {
     }
 }
 
-/// It writes as many copies as release 0.5.0 had.
-pub(crate) fn create_archive_writer(
-    data_dir: &DataDir,
-    scenario: &Scenario,
-    network_id: Digest,
-) -> Result<ArchiveWriter> {
+/// The archive has as many copies as release 0.5.0 had.
+fn create_copy_directories(data_dir: &DataDir, scenario: &Scenario) -> Result<Vec<PathBuf>> {
     let mut directories = data_dir.get_archive_dirs().to_vec();
     directories.truncate(scenario.get_node_count(Role::Gateway).into());
     for directory in &directories {
@@ -101,7 +98,24 @@ pub(crate) fn create_archive_writer(
             .and_then(|()| fsync_paths(&[data_dir.get_archive_dir(), data_dir.get_path().to_owned()]))
             .with_context(|| format!("cannot create {}", directory.display()))?;
     }
-    Ok(ArchiveWriter::new(directories, network_id))
+    Ok(directories)
+}
+
+pub(crate) fn create_archive_writer(
+    data_dir: &DataDir,
+    scenario: &Scenario,
+    network_id: Digest,
+) -> Result<ArchiveWriter> {
+    Ok(ArchiveWriter::new(create_copy_directories(data_dir, scenario)?, network_id))
+}
+
+/// Restores what one copy of a file lacks from the other one. See [`Archive::repair_file`].
+pub fn repair_archive(data_dir: &DataDir, scenario: &Scenario, file_index: usize) -> Result<()> {
+    if scenario.get_node_count(Role::Gateway) < 2 {
+        return Ok(());
+    }
+    let network_id = data_dir.read_genesis()?.compute_network_id();
+    Ok(Archive::open(&create_copy_directories(data_dir, scenario)?, network_id)?.repair_file(file_index)?)
 }
 
 /// Moves the records without shards to the archive, and returns the new `prefix_heights`. It can be repeated after a failure.
@@ -123,10 +137,9 @@ pub(crate) fn move_to_archive(data_dir: &DataDir, scenario: &Scenario) -> Result
             if !has_record && payloads.is_none() {
                 lost_height = Some(height);
             }
-            if let Some(payloads) = payloads.filter(|payloads| !payloads.is_empty())
-                && records.archive.count_copies(height) == 0
-            {
-                writer.append_payloads(height, &payloads)?;
+            // A repetition writes each file again, since an interruption may have left it in only one copy.
+            if let Some(payloads) = payloads.filter(|payloads| !payloads.is_empty()) {
+                writer.append_payloads(&block, &payloads)?;
             }
         }
         writer.finish_file()?;
@@ -134,6 +147,7 @@ pub(crate) fn move_to_archive(data_dir: &DataDir, scenario: &Scenario) -> Result
         let floors = Floors { block_height: Height(0), data_height: range[1].get_next() };
         records.gateway_logs.iter().try_for_each(|log| log.apply_floors(floors))?;
     }
+    writer.remove_other_files()?;
     let mut heights = records.index.prefix_heights;
     if let Some(height) = lost_height {
         let count = heights.partition_point(|&end| end < height);

@@ -147,7 +147,7 @@ pub(crate) fn write_logs(
                 window.iter().filter(|encoded| encoded.block.get_height() <= audited_height)
             {
                 if !payloads.is_empty() {
-                    archive.append_payloads(block.get_height(), payloads)?;
+                    archive.append_payloads(block, payloads)?;
                 }
                 if manifest.list_prefix_heights().any(|height| height == block.get_height()) {
                     archive.finish_file()?;

@@ -24,7 +24,7 @@ use wildgate_directory::disk_space::measure_data_dir;
 use wildgate_directory::ownership::execute_as_root;
 use wildgate_node::run_at_low_priority;
 use wildgate_scenario::Scenario;
-use wildgate_snapshot::prepare_floor;
+use wildgate_snapshot::{prepare_floor, repair_archive};
 use wildgate_storage::Archive;
 use wildgate_types::{Height, KeptDraw, Peer, Position, Retention};
 
@@ -111,6 +111,8 @@ struct Remover<'a> {
     ages: HeightAges,
     age_time: Instant,
     store_time: Instant,
+    /// The archive's file that is compared next. It starts at random, so that short launches cover all files.
+    archive_file_index: usize,
     audit_failure: Option<AuditFailure>,
     pending_prefix: PendingPrefix,
 }
@@ -140,6 +142,7 @@ impl Supervisor {
             ages,
             age_time: Instant::now(),
             store_time: Instant::now() + MIN_STORE_INTERVAL,
+            archive_file_index: rand::random::<u16>().into(),
             audit_failure: None,
             pending_prefix: PendingPrefix::default(),
         };
@@ -256,7 +259,7 @@ impl Remover<'_> {
         floors.excess_cause = excess_cause;
     }
 
-    /// Stores the ages, and repairs the other files of `retention/`, if that is due.
+    /// Stores the ages, and repairs the other files of `retention/` and one of the archive, if that is due.
     async fn refresh_files(&mut self) -> Result<()> {
         let (start_time, environment) = (Instant::now(), &self.supervisor.environment);
         if start_time < self.store_time {
@@ -264,7 +267,17 @@ impl Remover<'_> {
         }
         environment.lock.check_held()?;
         let (data_dir, index, ages) = (environment.data_dir.clone(), self.index.clone(), self.ages.clone());
-        let result = spawn_blocking(move || ages.write_to(&data_dir).and(index.write_to(&data_dir))).await?;
+        let (scenario, file_index) =
+            (self.supervisor.get_settings().scenario.clone(), self.archive_file_index);
+        self.archive_file_index += 1;
+        let refresh_all = move || {
+            ages.write_to(&data_dir).and(index.write_to(&data_dir))?;
+            if index.prefix_heights.len() == 1 {
+                return Ok(());
+            }
+            repair_archive(&data_dir, &scenario, file_index)
+        };
+        let result = spawn_blocking(refresh_all).await?;
         self.store_time =
             Instant::now() + MIN_STORE_INTERVAL.max(start_time.elapsed() * INTERVAL_PER_MEASUREMENT_TIME);
         result
