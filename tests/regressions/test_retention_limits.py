@@ -54,6 +54,8 @@ def test_attempt_in_a_paused_gateway_is_not_saved_after_its_key_has_expired(stac
     first_position = max(position + 1, network.get_status()["first_position"])
     page = network.call_node(f"/v1/records?kind=payout&from={first_position}")
     assert page.status == 410 or page.body["records"] == []
+    # It also finds a second record that `retain` has removed since.
+    network.assert_command("audit")
 
 
 def test_backup_without_retain_keeps_its_history_if_restored_over_a_copy_with_it(start_network, create_network):
