@@ -144,6 +144,18 @@ if len(save_bet(timeout_s=1)) and time.monotonic() > START_TIME + 3:
 
 
 @pytest.mark.open_bug("a correct app is blamed", is_intermittent=True)
+def test_exception_of_a_wrapper_does_not_replace_a_timeout(explore_app):
+    source = """
+import subprocess
+deadline = time.monotonic() + 3
+save_bet()
+if time.monotonic() > deadline:
+    subprocess.run([sys.executable], input=b"raise TimeoutError", check=True)
+"""
+    assert explore_app(source, "--seed=1", "--runs=0", "--long-delay=4s", "--jobs=4")[0] != 4, "a correct app is blamed"
+
+
+@pytest.mark.open_bug("a correct app is blamed", is_intermittent=True)
 def test_delays_on_many_keys_explain_a_timeout(explore_app):
     source = """
 deadline = time.monotonic() + 5

@@ -9,6 +9,8 @@ const MAX_MESSAGE_CHARACTERS: usize = 200;
 /// Starts the lines that the TypeScript SDK appends to an error's message. They differ in every run, and `node --test`
 /// joins them with the first line.
 const SDK_DIAGNOSTICS_PREFIX: &str = "wildgate network: ";
+/// Precedes the traceback of an exception that is raised `from` the previous one.
+const PYTHON_CAUSE_PREFIX: &str = "The above exception was the direct cause";
 
 fn compile_pattern(pattern: &str) -> Regex {
     Regex::new(pattern).expect("the tests use every pattern")
@@ -95,6 +97,25 @@ pub fn parse_junit(text: &str) -> Vec<Failure> {
     failures.into_iter().map(|(_, failure)| failure).collect()
 }
 
+/// The indexes of the lines with an exception that is no timeout, is not raised from one, and does not continue the
+/// message of one, as pytest's `E assert False` does.
+fn list_other_exceptions(lines: &[&str]) -> Vec<usize> {
+    let is_pytest_message = |line: &&str| line.split_whitespace().next() == Some("E");
+    let (mut indexes, mut follows_timeout, mut has_timeout_cause) = (Vec::new(), false, false);
+    for (index, line) in lines.iter().enumerate() {
+        let is_continuation = index > 0 && lines[index - 1..=index].iter().all(is_pytest_message);
+        if line.starts_with(PYTHON_CAUSE_PREFIX) {
+            has_timeout_cause = follows_timeout;
+        } else if EXCEPTION_PATTERN.is_match(line) && !(is_continuation && follows_timeout) {
+            follows_timeout = std::mem::take(&mut has_timeout_cause) || TIMEOUT_PATTERN.is_match(line);
+            indexes.extend((!follows_timeout).then_some(index));
+        } else {
+            follows_timeout |= TIMEOUT_PATTERN.is_match(line);
+        }
+    }
+    indexes
+}
+
 /// The lines that a passing run prints, which explain no failure.
 #[derive(Default)]
 pub struct KnownOutput(HashSet<String>);
@@ -110,12 +131,11 @@ impl KnownOutput {
         let output = strip_ansi_escapes::strip_str(output);
         let lines = output.lines().map(str::trim).filter(|line| !self.0.contains(&remove_values(line)));
         let lines = Vec::from_iter(lines);
-        let is_other_exception =
-            |line: &&&str| EXCEPTION_PATTERN.is_match(line) && !TIMEOUT_PATTERN.is_match(line);
+        let exception_indexes = list_other_exceptions(&lines);
         let last_timeout_index = lines.iter().rposition(|line| TIMEOUT_PATTERN.is_match(line));
-        let assertion = lines.iter().filter(is_other_exception).find(|line| ASSERTION_PATTERN.is_match(line));
-        let line = assertion
-            .or_else(|| lines[last_timeout_index.unwrap_or(0)..].iter().find(is_other_exception))
+        let line = (exception_indexes.iter().find(|index| ASSERTION_PATTERN.is_match(lines[**index])))
+            .or_else(|| exception_indexes.iter().find(|index| Some(**index) > last_timeout_index))
+            .map(|index| &lines[*index])
             .or_else(|| lines.iter().find(|line| TIMEOUT_PATTERN.is_match(line)))
             .or_else(|| lines.iter().find(|line| ERROR_PATTERN.is_match(line)));
         match line {
@@ -182,6 +202,25 @@ mod tests {
             ("Error: fetch failed\nError: Test timed out\n1 test failed", "Error: Test timed out"),
         ] {
             assert_eq!(KnownOutput::default().find_failure(output, 1).message, expected);
+        }
+    }
+
+    #[test]
+    fn exception_that_only_reports_a_timeout_is_a_timeout() {
+        let cause = "\n\nThe above exception was the direct cause of the following exception:\n\n";
+        for (output, is_timeout) in [
+            ("E   AssertionError: no receipt within 3 s\nE   assert False".into(), true),
+            ("E   AssertionError: no receipt within 3 s\n__ test_b __\nE   assert 1 == 2".into(), false),
+            (format!("TimeoutError{cause}RuntimeError: no bet"), true),
+            (
+                format!("httpx.ReadTimeout: timed out{cause}OSError: no response{cause}RuntimeError: no bet"),
+                true,
+            ),
+            (format!("TimeoutError{cause}RuntimeError: no bet\nKeyError: 'ana'"), false),
+            (format!("request timed out\nKeyError: 'ana'{cause}RuntimeError: no bet"), false),
+        ] {
+            let failure = KnownOutput::default().find_failure(&output, 1);
+            assert_eq!(failure.group == Group::Timeout, is_timeout, "{output}");
         }
     }
 

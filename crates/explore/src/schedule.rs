@@ -43,6 +43,11 @@ fn is_free(fault: &FaultFields) -> bool {
     matches!(fault.fault_type, FaultType::ShortenPage | FaultType::SplitEvent | FaultType::LeakRound)
 }
 
+/// The attempts of a selected request that fail. With `status`, `lose_response` also refuses the retry.
+pub fn count_failed_attempts(fault: &FaultFields) -> u32 {
+    1 + u32::from(fault.fault_type == FaultType::LoseResponse && fault.status.is_some())
+}
+
 /// An upper bound of the requests that `fault` selects.
 fn estimate_selection_count(fault: &FaultFields, profile: &Profile) -> u32 {
     let kind_count = fault.once_per_kind.map(|_| profile.kinds.len() as u64);
@@ -89,7 +94,7 @@ impl Schedule {
     pub fn is_mild(&self) -> bool {
         let costly_faults = Vec::from_iter(self.faults.iter().filter(|fault| !is_free(fault)));
         !self.has_long_delay()
-            && costly_faults.len() <= 2
+            && costly_faults.iter().copied().map(count_failed_attempts).sum::<u32>() <= 2
             && costly_faults.iter().all(|fault| fault.count == Some(1) && fault.once_per_kind.is_none())
     }
 
@@ -112,7 +117,7 @@ impl Schedule {
     pub fn estimate_max_added_time(&self, profile: &Profile, round_wait: Duration) -> Duration {
         self.estimate_added_time(profile, |fault| {
             let recovery = if fault.fault_type.selects_requests() { MAX_BACKOFF } else { MAX_RESTART_TIME };
-            2 * get_delay(fault) + recovery + round_wait
+            2 * get_delay(fault) + count_failed_attempts(fault) * recovery + round_wait
         })
     }
 
@@ -182,6 +187,16 @@ mod tests {
             let text = schedule.format_scenario(&Scenario { gateways, ..Scenario::default() }).unwrap();
             assert_eq!(toml::from_str::<Scenario>(&text).unwrap().gateways, Some(expected));
         }
+    }
+
+    #[test]
+    fn three_failed_attempts_are_not_mild() {
+        let refusal = create_fault([&json!({"type": "refuse_write", "count": 1, "retry_after": "0s"})]);
+        let loss = create_fault([&json!({"type": "lose_response", "count": 1})]);
+        let refused_retry = create_fault([&json!({"type": "lose_response", "count": 1, "status": 503})]);
+        assert!(Schedule::new(0, [refusal.clone(), loss]).is_mild());
+        assert!(Schedule::new(0, [refused_retry.clone()]).is_mild());
+        assert!(!Schedule::new(0, [refusal, refused_retry]).is_mild());
     }
 
     #[test]

@@ -15,7 +15,7 @@ use crate::profile::Profile;
 use crate::progress::Progress;
 use crate::run_result::RunResult;
 use crate::runner::{RunOptions, Runner};
-use crate::schedule::Schedule;
+use crate::schedule::{Schedule, count_failed_attempts};
 use crate::search::{FailureGroup, run_until};
 
 const CONFIRMATION_COUNT: usize = 3;
@@ -308,6 +308,7 @@ fn simplify_fault(fault: &FaultFields, profile: &Profile) -> Vec<FaultFields> {
     let candidates = [
         fault.count.filter(|count| *count > 1).map(|_| FaultFields { count: Some(1), ..fault.clone() }),
         fault.skip.filter(|skip| *skip > 0).map(|_| FaultFields { skip: None, ..fault.clone() }),
+        (count_failed_attempts(fault) > 1).then(|| FaultFields { status: None, ..fault.clone() }),
         shorten_span(fault.delay).map(|delay| FaultFields { delay: Some(delay), ..fault.clone() }),
         shorten_span(fault.retry_window)
             .map(|window| FaultFields { retry_window: Some(window), ..fault.clone() }),
