@@ -13,3 +13,5 @@ A record whose copies are all absent or damaged still loses its key in a rebuild
 **Cost.** A gateway that rebuilds its keys refuses writes for as long as the error lasts.
 
 **Tests.** `test_read_error_of_the_archive_loses_no_key`; `test_gateway_serves_the_second_copy_without_the_first`.
+
+**Not examined.** `audit` passed the log with that duplicate, whose first record was in the archive.
