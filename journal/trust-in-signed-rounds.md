@@ -24,10 +24,46 @@ The file's header has its writer's tenure, and the length and checksum of its li
 | **A tenure and a running checksum in the header** | Chosen |
 
 The header is overwritten after an append's fsync, and becomes durable with the next one. Before the fsync, a power loss could leave all three headers ahead of their lines, and all times would be lost.
-A second fsync would double the cost of each round. So only the last append before a power loss has no checksum. Release 0.5.0 can still read the file, so its version stays 1.
+A second fsync would double the cost of each round. So only the last append before a power loss has no checksum.
 
 A copy used to give all rounds the time 0. Now that every restore and upgrade copies, that would flag each pending draw. A stale file is still a true prefix, so its rounds keep their times,
 and copied ones get the time of its last line.
+
+## Files of a common origin
+
+The first version made every restore and upgrade wait for all three operators, where 0.5.0 needed two. But a copy helps only if another file is later than one's own. Three files from one snapshot,
+from the backup of a single machine, or from the last launch of an earlier release are equally old, and any two of them include a signer of each round that they know.
+
+| Option | Assessment |
+|---|---|
+| Two stale operators trust each other | It needs no supervisor, but two restored machines would then outvote the third that knows better. |
+| The same after a timeout | It only makes that wrong answer rarer. |
+| **The supervisor states the common origin, for generation 0 and the first process only** | Chosen. The operator still copies whoever answers, since 0.5.0 could not detect a truncated file. |
+
+Machines that are restored one by one cannot know about the third, so their draws wait. They were also flagged, because the copy had no times. We had assumed that operators must remember which rounds were early.
+It is enough that a copy has each round's age: the requester subtracts it from the time of its request, so a delay only makes a draw late. An operator's own rounds keep their true times until a copy lowers them.
+A round from the sender's previous boot has no age, and gets the time of the stale file's last line.
+
+## A process that outlives its replacement
+
+The invariant was checked only at a process's start. **Now a replacement signs an early round only once both others have stored its fencing token, and two answers count together only if neither has a higher token for the other.**
+
+| Option | Assessment |
+|---|---|
+| A paused operator copies again | A pause beside a lost operator would stop all draws. |
+| An operator answers only while the controller confirms its machine | Draws would need a majority of the supervisors. |
+| Gateways compare the operator's generation with their plan | Embedded clients have no plan, a gateway's plan can lag, and `--from` resets the generations. |
+| A producer ignores any operator that another has reported as replaced | One hostile operator could exclude both others. |
+| An operator that hears of a higher token copies again | The same. |
+| **Tokens among the operators, compared within each pair of answers** | Chosen. A liar spoils only its own pairs. |
+
+A token is the wall clock's time at the start, or one more than a token that a copy reports, after which both copies are repeated. An operator learns a token only from its owner.
+
+With the tokens alone the test still failed. The resumed process had stored the draw's commit, so its file was no longer a prefix, and after the restart the copied round got the time of that last line.
+On a machine that has had a replacement, a stale file therefore counts as incomplete. The seeded model had missed that order.
+
+Two cases remain outside the conditions. A replacement whose wall clock is ahead takes its rounds for due, and signs them before the third operator has its token; signing nothing would stop the beacon for that time.
+And if the original signs early after it has resumed, and the replacement's process then resumes in turn, the higher token belongs to the one that knows less.
 
 ## A lone drift signs nothing
 
@@ -49,8 +85,8 @@ Renaming the main file would have done the same, but users' scripts and the snap
 
 ## Cost
 
-After a restore, an upgrade, or a launch in which an admitted machine's operator wrote nothing, draws wait until all three operators have run once.
-A launch [without an admission](bugs/second-restart-stalls-draws.md) does not count. The invariant is checked only at a process's start, so [a process that outlives its replacement](bugs/resumed-machine-clears-late-flag.md) breaks it.
+After the restore of single machines, or a launch in which an admitted machine's operator wrote nothing, draws wait until all three operators have run once.
+A launch [without an admission](bugs/second-restart-stalls-draws.md) does not count.
 
 ## What no design removes
 

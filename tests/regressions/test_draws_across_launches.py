@@ -1,5 +1,6 @@
 """The rounds and flags of draws after machines restart, are restored or return, and in a repeated run."""
 
+import json
 import shlex
 import shutil
 import signal
@@ -106,13 +107,53 @@ def test_gateway_that_starts_late_in_a_copy_closes_no_round(restore_cluster):
     assert save_timely_draw(cluster, "after")["round"] == first_round + 1
 
 
-@pytest.mark.open_bug("a timely draw is late")
 def test_timely_draw_in_a_copy_that_lacks_one_operator(restore_cluster):
-    cluster, absent_machine = restore_cluster('beacon_period = "1s"', "operators", 2)
+    cluster, _ = restore_cluster('beacon_period = "1s"', "operators", 2)
+    receipt = cluster.save_records([build_draw("timely", cluster.get_status()["next_draw_round"] + 5)])
+
+    assert_timely_draw(cluster, receipt)
+
+
+def convert_to_release_0_5_0(machine):
+    """Removes the tenures, checksums and fencing tokens, which that release did not store."""
+    path = machine.directory / "history.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"launch_id": None, "previous_launch_id": None}))
+    for path in machine.directory.glob("operators/*/signed-rounds.jsonl"):
+        header, *entries = map(json.loads, path.read_text().splitlines())
+        header = {name: header[name] for name in ["network_id", "boot_id", "boot_time_us"]} | {"format_version": 1}
+        lines = [json.dumps(line) + "\n" for line in [header, *entries] if "fencing_tokens" not in line]
+        path.write_text("".join(lines))
+
+
+def test_upgraded_network_resolves_a_timely_draw_with_two_operators(start_cluster):
+    cluster = start_cluster(4, 'beacon_period = "1s"', validator_count=4)
+    save_timely_draw(cluster, "first")
+    absent_machine = find_machine(cluster, "operators", 2)
+    stop_machines(cluster)
+    for machine in cluster.machines:
+        convert_to_release_0_5_0(machine)
+    cluster.start_machines([machine for machine in cluster.machines if machine is not absent_machine])
+    cluster.wait_for_gateway()
+    receipt = cluster.save_records([build_draw("timely", cluster.get_status()["next_draw_round"] + 5)])
+
+    assert_timely_draw(cluster, receipt)
+
+
+def test_draw_that_waits_for_the_copy_of_the_third_operator_stays_timely(start_cluster):
+    cluster = start_cluster(4, 'beacon_period = "1s"', validator_count=4)
+    save_timely_draw(cluster, "first")
+    absent_machine = find_machine(cluster, "operators", 2)
+    other_machines = [machine for machine in cluster.machines if machine is not absent_machine]
+    stop_machines(cluster)
+    for machine in other_machines:
+        shutil.rmtree(machine.directory / "operators", ignore_errors=True)
+    cluster.start_machines(other_machines)
+    cluster.wait_for_gateway()
     round_number = cluster.get_status()["next_draw_round"] + 5
     receipt = cluster.save_records([build_draw("timely", round_number)])
     for index in range(2):
         wait_for_public_round(cluster, round_number, index)
+    assert cluster.get_draw(receipt["first_position"])["status"] == "pending"
     cluster.start_machines([absent_machine])
 
     assert_timely_draw(cluster, receipt)
@@ -144,7 +185,6 @@ def switch_hosts(cluster, old_host, new_host):
 
 
 @pytest.mark.needs("root")
-@pytest.mark.open_bug("a draw on a known value is not late")
 def test_operator_that_resumes_after_its_replacement_does_not_clear_the_flag(tmp_path, stack, start_cluster):
     cluster = start_cluster(4, 'beacon_period = "1h"', validator_count=4, has_namespaces=True)
     cluster.wait_for_draw(save_due_draw(cluster), 30, "ready")
@@ -167,7 +207,8 @@ def test_operator_that_resumes_after_its_replacement_does_not_clear_the_flag(tmp
     send_signal([operators[0]["pid"]], signal.SIGCONT)
     position = cluster.retry_write([build_draw("known", 9)]).require_body()["first_position"]
     later_position = save_due_draw(cluster)
-    wait_until(lambda: cluster.get_draw(later_position)["status"] == "ready", 60)
+    # Two operators answer within this time, and must not decide the flag.
+    cluster.get_draw(later_position, 5)
     send_signal([operators[1]["pid"]], signal.SIGCONT)
     original.signal_processes(signal.SIGCONT)
     cluster.wait_for_draw(later_position, 30, "ready")

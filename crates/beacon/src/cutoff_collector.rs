@@ -222,7 +222,7 @@ impl CutoffCollector {
                 && vote.block_hash == answer.block_hash
                 && u128::from(reply.send_time_us) >= vote.min_send_time.as_micros()
             {
-                vote.record_answer(now, operator, answer, is_final);
+                vote.record_answer(now, operator, answer, reply.fencing_tokens, is_final);
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wildgate_types::limits::{MAX_QUERY_RANGE_COUNT, OPERATOR_COUNT};
-use wildgate_types::{CutoffAnswer, Digest, OperatorIndex, Position, Round, RoundRange};
+use wildgate_types::{CutoffAnswer, Digest, FencingTokens, OperatorIndex, Position, Round, RoundRange};
 
 /// A value needs this many signers, so any this many operators include one of them.
 pub(crate) const OPERATOR_QUORUM: usize = 2;
@@ -30,6 +30,8 @@ struct LowestAnswer {
     cutoff: Round,
     /// One of the answers was so fast that asking again would hardly lower it.
     is_final: bool,
+    /// Those of the latest answer.
+    fencing_tokens: FencingTokens,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -108,41 +110,57 @@ impl CutoffVote {
         now: Duration,
         operator: OperatorIndex,
         answer: CutoffAnswer,
+        fencing_tokens: FencingTokens,
         is_final: bool,
     ) {
         let (clock_round, cutoff) = (answer.clock_round, answer.clock_round.max(answer.signed_round));
+        let index = operator.to_usize();
+        // An answer under another token is from another log.
+        self.answers[index].take_if(|lowest| lowest.fencing_tokens[index] != fencing_tokens[index]);
         let lowest =
-            self.answers[operator.to_usize()].get_or_insert(LowestAnswer { clock_round, cutoff, is_final });
+            self.answers[index].get_or_insert(LowestAnswer { clock_round, cutoff, is_final, fencing_tokens });
+        lowest.fencing_tokens = fencing_tokens;
         lowest.clock_round = lowest.clock_round.min(clock_round);
         lowest.cutoff = lowest.cutoff.min(cutoff);
         lowest.is_final |= is_final;
-        if self.answers.iter().flatten().count() >= OPERATOR_QUORUM {
-            self.deadline.get_or_insert(now + LOWER_ANSWER_TIMEOUT);
-        }
+        let has_quorum = self.compute_quorum_round(|answer| answer.cutoff).is_some();
+        self.deadline = has_quorum.then(|| self.deadline.unwrap_or(now + LOWER_ANSWER_TIMEOUT));
     }
 
-    /// The lowest round that is at least the `select_round` of a quorum of operators.
-    fn compute_quorum_round(&self, select_round: impl Fn(Option<LowestAnswer>) -> Round) -> Round {
-        let mut rounds = self.answers.map(select_round);
+    /// The lowest round that is at least the `select_round` of two operators, neither of which has fenced the other.
+    fn compute_quorum_round(&self, select_round: impl Fn(LowestAnswer) -> Round) -> Option<Round> {
+        let compute_pair_round = |indexes: [usize; OPERATOR_QUORUM]| {
+            let (first, second) = (self.answers[indexes[0]]?, self.answers[indexes[1]]?);
+            let is_fenced = second.fencing_tokens[indexes[0]] > first.fencing_tokens[indexes[0]]
+                || first.fencing_tokens[indexes[1]] > second.fencing_tokens[indexes[1]];
+            (!is_fenced).then(|| select_round(first).max(select_round(second)))
+        };
+        [[0, 1], [0, 2], [1, 2]].into_iter().filter_map(compute_pair_round).min()
+    }
+
+    /// No further answer can bring the cutoff below this.
+    fn compute_min_cutoff(&self) -> Round {
+        let mut rounds = self
+            .answers
+            .map(|answer| answer.filter(|answer| answer.is_final).map_or(Round(0), |answer| answer.cutoff));
         rounds.sort_unstable();
         rounds[OPERATOR_QUORUM - 1]
     }
 
     pub fn compute_result(&self, now: Duration) -> VoteResult {
-        let Some(deadline) = self.deadline else { return VoteResult::AwaitingAnswers };
-        let cutoff =
-            self.compute_quorum_round(|answer| answer.map_or(Round(u64::MAX), |answer| answer.cutoff));
-        // No further answer can bring the cutoff below this.
-        let min_cutoff = self.compute_quorum_round(|answer| {
-            answer.filter(|answer| answer.is_final).map_or(Round(0), |answer| answer.cutoff)
-        });
+        let (Some(deadline), Some(cutoff), Some(clock_round)) = (
+            self.deadline,
+            self.compute_quorum_round(|answer| answer.cutoff),
+            self.compute_quorum_round(|answer| answer.clock_round),
+        ) else {
+            return VoteResult::AwaitingAnswers;
+        };
+        let min_cutoff = self.compute_min_cutoff();
         let may_lose_flag =
             |range: &RoundRange| range.first.max(min_cutoff.get_next()) <= range.last.min(cutoff);
         if now < deadline && self.get_rounds().iter().any(may_lose_flag) {
             return VoteResult::AwaitingAnswers;
         }
-        let clock_round =
-            self.compute_quorum_round(|answer| answer.map_or(Round(u64::MAX), |answer| answer.clock_round));
         if self.rounds.is_none() && cutoff > clock_round {
             return VoteResult::AwaitingRounds;
         }

@@ -70,9 +70,12 @@ pub struct MachineHistory {
     /// Random for each launch.
     #[serde(default)]
     pub launch_id: Option<u64>,
-    /// The last used `launch_id` before it, unless this directory may have been copied or restored since.
+    /// The last used `launch_id` before it, unless this machine alone may have been restored since.
     #[serde(default)]
     pub previous_launch_id: Option<u64>,
+    /// This is the first launch after `--from` or an upgrade, so no operator's file is older than those of the others.
+    #[serde(default)]
+    pub has_common_origin: bool,
     /// Set from a launch until the machine is admitted. No operator runs meanwhile.
     #[serde(default)]
     pub is_launch_id_unused: bool,

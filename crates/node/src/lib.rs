@@ -100,6 +100,10 @@ pub struct ShareTenure {
     pub id: u64,
     /// The tenure that this one continues, if nothing else can have signed in between.
     pub previous_id: Option<u64>,
+    /// No operator has run since all their files were taken from one snapshot, or written by an earlier release.
+    pub has_common_origin: bool,
+    /// Another directory has run as this machine, so a process of an earlier tenure may have written after that one signed.
+    pub has_other_directory: bool,
 }
 
 /// Names the instance that a client expects. A server of another instance answers 421.

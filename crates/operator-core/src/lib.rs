@@ -14,6 +14,7 @@ mod clock;
 mod equivocation;
 mod exchange;
 mod keys;
+mod log_trust;
 mod operator;
 mod outbox;
 mod pacing;

@@ -52,6 +52,7 @@ pub struct Operator {
     early_deliveries: BTreeMap<Round, BTreeSet<Recipient>>,
     /// By operator.
     copy_paces: [Pace; OPERATOR_COUNT],
+    is_copy_request_due: bool,
     producer_requests: RoundQueue,
     http_requests: RoundQueue,
     backlog: RoundQueue,
@@ -81,11 +82,12 @@ impl Operator {
         Self {
             exchange: Exchange::new(committee.clone(), index, signer),
             outbox,
-            log: is_periodic.then(|| SigningLog::new(index, now.uptime, log_content)),
+            log: is_periodic.then(|| SigningLog::new(index, now, log_content)),
             unstored_deliveries: BTreeMap::new(),
             unstored_requests: BTreeSet::new(),
             early_deliveries: BTreeMap::new(),
             copy_paces: [COPY_PACE; _],
+            is_copy_request_due: false,
             last_round: Round(due_round.0.saturating_sub(1)),
             max_due_round: due_round,
             last_retry_unix_ms: now.unix_ms,
@@ -147,7 +149,7 @@ impl Operator {
         let is_retry_due = unix_ms.abs_diff(self.last_retry_unix_ms) >= RETRY_INTERVAL_MS;
         if is_retry_due {
             self.last_retry_unix_ms = unix_ms;
-            self.request_missing_copies();
+            self.is_copy_request_due = true;
         }
         if self.faults.stall.is_some() {
             return self.skip_backlog(unix_ms);
@@ -191,11 +193,11 @@ impl Operator {
             (Peer::Operator(sender), Message::PartialSignature { round, signature }, _) => {
                 self.handle_partial(now, sender, round, signature)
             }
-            (Peer::Operator(sender), Message::SignedRoundsRequest, _) => {
-                self.send_signed_rounds(unix_ms, sender)
+            (Peer::Operator(sender), Message::SignedRoundsRequest(request), _) => {
+                self.handle_copy_request(unix_ms, sender, request)
             }
-            (Peer::Operator(sender), Message::SignedRounds(ranges), Some(log)) => {
-                log.copy_ranges(sender, &ranges)
+            (Peer::Operator(sender), Message::SignedRounds(reply), Some(log)) => {
+                log.copy_ranges(sender, reply)
             }
             (Peer::Producer(_), Message::CutoffRequest(request), Some(log)) => {
                 log.handle_request(uptime, peer, request)
@@ -224,7 +226,7 @@ impl Operator {
     /// A peer that has just connected may have missed the latest messages.
     pub fn handle_connection(&mut self, unix_ms: u64, peer: Peer) {
         if let Peer::Operator(_) = peer {
-            self.request_missing_copies();
+            self.is_copy_request_due = true;
         }
         if self.faults.stall.is_some() {
             return;
@@ -290,7 +292,9 @@ impl Operator {
     }
 
     fn may_sign_round(&self, unix_ms: u64, round: Round) -> bool {
-        round <= self.get_clock_round(unix_ms) || self.outbox.get_selected_rounds().is_leaked(round)
+        // A replaced process would not know of an early round, so both others must have fenced it first.
+        (round <= self.get_due_round(unix_ms) || self.log.as_ref().is_none_or(SigningLog::is_trusted))
+            && (round <= self.get_clock_round(unix_ms) || self.outbox.get_selected_rounds().is_leaked(round))
     }
 
     fn increment_counter(&mut self, name: &'static str) {

@@ -32,6 +32,22 @@ impl SignedRounds {
         }
     }
 
+    /// Also lowers the times of the rounds of `range` that are present to `time_us`.
+    pub fn lower_range(&mut self, range: RoundRange, time_us: u64) {
+        let later_ranges =
+            self.list_overlaps(range).filter(|(_, present_time_us)| *present_time_us > time_us);
+        for (present, present_time_us) in Vec::from_iter(later_ranges) {
+            self.0.remove(&present.first);
+            if present.first < range.first {
+                self.0.insert(present.first, (Round(range.first.0 - 1), present_time_us));
+            }
+            if range.last < present.last {
+                self.0.insert(range.last.get_next(), (present.last, present_time_us));
+            }
+        }
+        self.insert_range(range, time_us);
+    }
+
     /// Among equally close pairs it merges the oldest, whose times the fewest queries still need.
     fn merge_closest_ranges(&mut self) {
         let pairs = self.list_ranges().zip(self.list_ranges().skip(1));
@@ -49,11 +65,6 @@ impl SignedRounds {
             *last = round.min(*last);
             *first <= round
         });
-    }
-
-    /// Makes all rounds precede any commit.
-    pub fn reset_times(&mut self) {
-        self.0.values_mut().for_each(|(_, time_us)| *time_us = 0);
     }
 
     /// Ascending, with their times.
@@ -90,13 +101,17 @@ mod tests {
     proptest! {
         #[test]
         fn lookups_match_a_map_of_single_rounds(
-            insertions in prop::collection::vec((0..40_u64, 0..40_u64), 0..12),
+            insertions in prop::collection::vec((0..40_u64, 0..40_u64, 0..12_u64, any::<bool>()), 0..12),
             (first, last, query_time_us) in (0..40_u64, 0..40_u64, 0..14_u64),
         ) {
             let (mut rounds, mut expected_times) = (SignedRounds::default(), BTreeMap::new());
-            for (time_us, (first, last)) in (0..).zip(insertions) {
-                rounds.insert_range(build_range(first, last), time_us);
-                (first..=last).for_each(|round| _ = expected_times.entry(round).or_insert(time_us));
+            for (first, last, time_us, is_lowered) in insertions {
+                let insert_range = if is_lowered { SignedRounds::lower_range } else { SignedRounds::insert_range };
+                insert_range(&mut rounds, build_range(first, last), time_us);
+                for round in first..=last {
+                    let expected = expected_times.entry(round).or_insert(time_us);
+                    *expected = if is_lowered { time_us.min(*expected) } else { *expected };
+                }
             }
             let expected = (first..=last).rfind(|round| expected_times.get(round).is_some_and(|time_us| *time_us < query_time_us));
             prop_assert_eq!(rounds.find_highest_round(build_range(first, last), query_time_us), expected.map(Round));

@@ -3,7 +3,7 @@
 //! - A round is stored before it is signed: only this module creates the [`StoredRound`] that signing requires.
 //! - A commit's time is stored before a producer gets an answer on it, so that the sender's successor gets no higher one.
 //! - An operator trusts its file only if nothing else can have signed with its share since the file's last entry.
-//!   Otherwise it answers only once it has copied the rounds of both others.
+//!   Otherwise it answers only once it has copied the rounds of both others; see [`LogTrust`].
 //!
 //! A *log time* is the machine's uptime in microseconds, plus an offset that puts each boot after all stored times.
 
@@ -11,12 +11,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{
-    CutoffAnswer, CutoffQuery, CutoffReply, CutoffRequest, Digest, OperatorIndex, Peer, Round, RoundRange,
+    CutoffAnswer, CutoffQuery, CutoffReply, CutoffRequest, Digest, FencingTokens, Message, OperatorIndex,
+    Peer, Round, RoundRange, SignedRange, SignedRoundsReply, SignedRoundsRequest,
 };
 
 use crate::Now;
+use crate::log_trust::LogTrust;
 use crate::pacing::Pace;
 use crate::signed_rounds::SignedRounds;
 
@@ -35,9 +36,17 @@ pub const IMPORT_TIME_US: u64 = 0;
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum LogEntry {
     /// The operator signs none of the rounds before `time_us`, unless an earlier entry has it.
-    Rounds { range: RoundRange, time_us: u64 },
+    Rounds {
+        range: RoundRange,
+        time_us: u64,
+    },
     /// The block was committed by `time_us`. `clock_round` is the lowest in the producers' queries.
-    Commit { block_hash: Digest, time_us: u64, clock_round: Round },
+    Commit {
+        block_hash: Digest,
+        time_us: u64,
+        clock_round: Round,
+    },
+    FencingTokens(FencingTokens),
     /// The log has every round that was signed with the operator's share until the log's last entry.
     Complete,
 }
@@ -49,6 +58,8 @@ pub struct LogContent {
     pub entries: Vec<LogEntry>,
     /// Another directory may have signed with the operator's share after the last of `entries`.
     pub may_be_stale: bool,
+    /// The files of all operators are from one snapshot, or from one launch of an earlier release. So none is more stale than another.
+    pub has_common_origin: bool,
 }
 
 /// Must be durable before it is confirmed.
@@ -95,6 +106,7 @@ struct ActiveWrite {
     ranges: Vec<RoundRange>,
     time_us: u64,
     requests: Vec<(Peer, CutoffRequest)>,
+    tokens: FencingTokens,
 }
 
 pub(crate) struct SigningLog {
@@ -106,9 +118,11 @@ pub(crate) struct SigningLog {
     commits: BTreeMap<Digest, CommitRecord>,
     /// The keys of `commits`, oldest first.
     commit_order: VecDeque<Digest>,
-    /// By operator: this one needs its rounds, or has them.
-    is_copy_missing: [bool; OPERATOR_COUNT],
-    /// The log time from which this log may lack signatures. It is the time of each round that is added while copies are missing.
+    trust: LogTrust,
+    stored_tokens: FencingTokens,
+    /// The latest of each operator. It waits until its token is stored.
+    copy_requests: BTreeMap<OperatorIndex, SignedRoundsRequest>,
+    /// The log time from which this log may lack signatures. No copied round has an earlier time.
     gap_time_us: u64,
     /// The last round of each range that waits for the next write, by its first round.
     unstored_ranges: BTreeMap<Round, Round>,
@@ -123,16 +137,17 @@ pub(crate) struct SigningLog {
 }
 
 impl SigningLog {
-    pub fn new(index: OperatorIndex, uptime: Duration, content: LogContent) -> Self {
+    pub fn new(index: OperatorIndex, now: Now, content: LogContent) -> Self {
         let has_all_entries = content.entries.contains(&LogEntry::Complete);
-        let is_trusted = has_all_entries && !content.may_be_stale;
         let mut log = Self {
             boot_time_us: 0,
             rounds: SignedRounds::default(),
             drift_rounds: SignedRounds::default(),
             commits: BTreeMap::new(),
             commit_order: VecDeque::new(),
-            is_copy_missing: std::array::from_fn(|other| !is_trusted && other != index.to_usize()),
+            trust: LogTrust::new(index, [0; _]),
+            stored_tokens: [0; _],
+            copy_requests: BTreeMap::new(),
             gap_time_us: IMPORT_TIME_US,
             unstored_ranges: BTreeMap::new(),
             unstored_commits: BTreeSet::new(),
@@ -153,18 +168,20 @@ impl SigningLog {
                     log.insert_commit(block_hash, CommitRecord { time_us, clock_round });
                     max_time_us = max_time_us.max(time_us);
                 }
+                LogEntry::FencingTokens(tokens) => log.trust = LogTrust::new(index, tokens),
                 LogEntry::Complete => {}
             }
         }
         if has_all_entries {
             log.gap_time_us = max_time_us;
-        } else {
-            // A round that was stored again after a loss has too late a time.
-            log.rounds.reset_times();
+        }
+        if !has_all_entries || content.may_be_stale {
+            // The time usually exceeds the token of a lost file, which saves a second request.
+            log.trust.start_copies(now.unix_ms, has_all_entries && content.has_common_origin);
         }
         // A virtual machine that returns to a snapshot keeps its boot id, with a lower uptime.
         let is_valid =
-            |boot_time_us: &u64| boot_time_us.saturating_add(uptime.as_micros() as u64) >= max_time_us;
+            |boot_time_us: &u64| boot_time_us.saturating_add(now.uptime.as_micros() as u64) >= max_time_us;
         log.boot_time_us = content.boot_time_us.filter(is_valid).unwrap_or(max_time_us.saturating_add(1));
         log
     }
@@ -244,7 +261,7 @@ impl SigningLog {
             later_record = self
                 .insert_commit(block_hash, later_record.merge_with(CommitRecord { time_us, clock_round }));
         }
-        if self.is_complete() && self.queued_requests.len() < MAX_QUEUED_COUNT {
+        if self.is_trusted() && self.queued_requests.len() < MAX_QUEUED_COUNT {
             self.queued_requests.push((sender, request));
         }
     }
@@ -268,9 +285,10 @@ impl SigningLog {
     ) -> Vec<(Peer, CutoffReply)> {
         let build_reply = |(sender, CutoffRequest { producer, send_time_us, queries })| {
             let answers = queries.iter().filter_map(|query| self.answer_query(query)).collect();
-            (sender, CutoffReply { producer, send_time_us, max_due_round, answers })
+            let fencing_tokens = self.trust.get_tokens();
+            (sender, CutoffReply { producer, send_time_us, max_due_round, fencing_tokens, answers })
         };
-        requests.into_iter().map(build_reply).collect()
+        requests.into_iter().filter(|_| self.is_trusted()).map(build_reply).collect()
     }
 
     /// The replies that need no write.
@@ -282,25 +300,60 @@ impl SigningLog {
         self.build_replies(requests, max_due_round)
     }
 
-    fn is_complete(&self) -> bool {
-        !self.is_copy_missing.contains(&true)
+    pub fn is_trusted(&self) -> bool {
+        self.trust.is_trusted()
     }
 
-    /// The operators whose rounds this one still needs.
-    pub fn list_missing_copies(&self) -> impl Iterator<Item = OperatorIndex> {
-        (0..OPERATOR_COUNT as u8).map(OperatorIndex).filter(|index| self.is_copy_missing[index.to_usize()])
+    /// For the operators whose rounds this one still needs.
+    pub fn list_copy_requests(&self, uptime: Duration) -> impl Iterator<Item = (Peer, Message)> {
+        let (fencing_token, send_time_us) = (self.trust.get_own_token(), uptime.as_micros() as u64);
+        let request = Message::SignedRoundsRequest(SignedRoundsRequest { fencing_token, send_time_us });
+        self.trust.list_missing_copies().map(move |index| (Peer::Operator(index), request.clone()))
     }
 
-    pub fn list_ranges(&self) -> Vec<RoundRange> {
-        self.rounds.list_ranges().map(|(range, _)| range).collect()
-    }
-
-    /// Each public round that was signed with this operator's share is in the `ranges` of one of the others.
-    pub fn copy_ranges(&mut self, sender: OperatorIndex, ranges: &[RoundRange]) {
-        if std::mem::take(&mut self.is_copy_missing[sender.to_usize()]) {
-            ranges.iter().for_each(|&range| self.rounds.insert_range(range, self.gap_time_us));
+    pub fn handle_copy_request(&mut self, sender: OperatorIndex, request: SignedRoundsRequest) {
+        if self.trust.record_token(sender, request.fencing_token) {
             self.appended_count = None;
         }
+        self.copy_requests.insert(sender, request);
+    }
+
+    /// The replies to the requests whose tokens are stored.
+    pub fn take_copies(&mut self, uptime: Duration) -> Vec<(Peer, Message)> {
+        let requests = Vec::from_iter(self.copy_requests.extract_if(.., |sender, request| {
+            request.fencing_token <= self.stored_tokens[sender.to_usize()]
+        }));
+        let convert_range = |(range, time_us)| {
+            // The duration between two boots is unknown.
+            let is_dated = time_us >= self.boot_time_us;
+            let age_us =
+                if is_dated { self.convert_uptime(uptime).saturating_sub(time_us) } else { u64::MAX };
+            SignedRange { range, age_us }
+        };
+        let build_reply = |(sender, request)| {
+            let (fencing_tokens, ranges) =
+                (self.trust.get_tokens(), self.rounds.list_ranges().map(convert_range).collect());
+            (
+                Peer::Operator(sender),
+                Message::SignedRounds(SignedRoundsReply { request, fencing_tokens, ranges }),
+            )
+        };
+        requests.into_iter().map(build_reply).collect()
+    }
+
+    /// Each public round that was signed with this operator's share is in the `reply` of one of the others.
+    pub fn copy_ranges(&mut self, sender: OperatorIndex, reply: SignedRoundsReply) {
+        let SignedRoundsReply { request, fencing_tokens, ranges } = reply;
+        if !self.trust.record_copy(sender, request.fencing_token, fencing_tokens) {
+            return;
+        }
+        for SignedRange { range, age_us } in ranges {
+            // The request precedes the reply, so a delay can only lower the time.
+            let uptime = request.send_time_us.checked_sub(age_us).map(Duration::from_micros);
+            let time_us = uptime.map_or(IMPORT_TIME_US, |uptime| self.convert_uptime(uptime));
+            self.rounds.lower_range(range, time_us.max(self.gap_time_us));
+        }
+        self.appended_count = None;
     }
 
     fn has_unstored_entry(&self) -> bool {
@@ -317,11 +370,12 @@ impl SigningLog {
     pub fn poll_write(&mut self, now: Now) -> Option<LogWrite> {
         self.get_write_delay_ms(now.unix_ms).filter(|delay_ms| *delay_ms == 0)?;
         self.write_pace.take_token(now.unix_ms);
-        let time_us = if self.is_complete() { self.convert_uptime(now.uptime) } else { self.gap_time_us };
+        let time_us = self.convert_uptime(now.uptime);
         let ranges = std::mem::take(&mut self.unstored_ranges).into_iter();
         let ranges = Vec::from_iter(ranges.map(|(first, last)| RoundRange { first, last }));
         let new_rounds = ranges.iter().map(|&range| LogEntry::Rounds { range, time_us });
         let new_hashes = std::mem::take(&mut self.unstored_commits);
+        let tokens = self.trust.get_tokens();
         let write = match self.appended_count.filter(|count| *count < MAX_APPENDED_ENTRY_COUNT) {
             Some(count) => {
                 self.appended_count = Some(count + ranges.len() + new_hashes.len());
@@ -333,13 +387,18 @@ impl SigningLog {
                     self.rounds.list_ranges().map(|(range, time_us)| LogEntry::Rounds { range, time_us });
                 let entries =
                     rounds.chain(new_rounds).chain(self.list_commit_entries(self.commit_order.iter()));
+                let entries = entries.chain([LogEntry::FencingTokens(tokens)]);
                 // This entry is the last one, so a truncated copy of these entries lacks it.
-                let entries = entries.chain(self.is_complete().then_some(LogEntry::Complete)).collect();
+                let entries = entries.chain(self.is_trusted().then_some(LogEntry::Complete)).collect();
                 LogWrite::Replace { boot_time_us: self.boot_time_us, entries }
             }
         };
-        self.active_write =
-            Some(ActiveWrite { ranges, time_us, requests: std::mem::take(&mut self.queued_requests) });
+        self.active_write = Some(ActiveWrite {
+            ranges,
+            time_us,
+            requests: std::mem::take(&mut self.queued_requests),
+            tokens,
+        });
         Some(write)
     }
 
@@ -355,7 +414,7 @@ impl SigningLog {
 
     /// Ends the write of the last `poll_write`, and returns the replies that waited for it.
     pub fn finish_write(&mut self, is_stored: bool, max_due_round: Round) -> Vec<(Peer, CutoffReply)> {
-        let Some(ActiveWrite { ranges, time_us, requests }) = self.active_write.take() else {
+        let Some(ActiveWrite { ranges, time_us, requests, tokens }) = self.active_write.take() else {
             return Vec::new();
         };
         self.has_write_failed = !is_stored;
@@ -364,6 +423,7 @@ impl SigningLog {
             self.appended_count = None;
             return Vec::new();
         }
+        self.stored_tokens = tokens;
         ranges.into_iter().for_each(|range| self.rounds.insert_range(range, time_us));
         self.build_replies(requests, max_due_round)
     }

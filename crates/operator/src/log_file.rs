@@ -18,7 +18,7 @@ use crate::early_round_files::EarlyRoundFiles;
 use crate::legacy_files::{import_legacy_files, remove_legacy_files};
 
 const LOG_FILE_NAME: &str = "signed-rounds.jsonl";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 /// The header is padded to this size, which is within one sector, so that it can be overwritten in place.
 const HEADER_BYTES: usize = 384;
 
@@ -39,13 +39,14 @@ struct FileHeader {
     /// At least this many bytes follow the header.
     #[serde(default)]
     length: usize,
-    /// The CRC-32 of `boot_time_us` and those bytes.
+    /// The CRC-32 of `FORMAT_VERSION`, `boot_time_us` and those bytes.
     checksum: Option<u32>,
 }
 
 impl FileHeader {
     fn with_empty_body(self) -> Self {
-        Self { length: 0, checksum: Some(crc32fast::hash(&self.boot_time_us.to_le_bytes())), ..self }
+        let prefix = [&FORMAT_VERSION.to_le_bytes()[..], &self.boot_time_us.to_le_bytes()].concat();
+        Self { length: 0, checksum: Some(crc32fast::hash(&prefix)), ..self }
     }
 
     fn extend_body(self, bytes: &[u8]) -> Self {
@@ -97,9 +98,13 @@ impl LogFile {
         let mut content = read_file().with_context(|| format!("cannot read {}", self.path.display()))?;
         let legacy_entries = import_legacy_files(&self.path, self.network_id)?;
         content.may_be_stale |= !legacy_entries.is_empty();
+        content.has_common_origin = self.tenure.has_common_origin;
         // The first entry of a round determines its time.
         content.entries.splice(..0, legacy_entries);
         content.entries.extend(self.early_rounds.read_entries()?);
+        if content.may_be_stale && self.tenure.has_other_directory {
+            content.entries.retain(|entry| *entry != LogEntry::Complete);
+        }
         Ok(content)
     }
 
@@ -108,18 +113,22 @@ impl LogFile {
         // A power loss can leave a partial last line, on which the operator has not acted.
         let mut lines = bytes.split_inclusive(|byte| *byte == b'\n').filter(|line| line.ends_with(b"\n"));
         let header_line = lines.next().unwrap_or_default();
-        if let Ok(VersionHeader { format_version }) = serde_json::from_slice(header_line) {
+        let (header, body) =
+            (serde_json::from_slice::<FileHeader>(header_line).ok(), &bytes[header_line.len()..]);
+        // A matching checksum proves this version, even if the header's digit is damaged.
+        if !header.is_some_and(|header| header.checksum.is_some() && header.matches_body(body))
+            && let Ok(VersionHeader { format_version }) = serde_json::from_slice(header_line)
+        {
             ensure!(
                 format_version <= FORMAT_VERSION,
                 "format_version is {format_version}; this release reads version {FORMAT_VERSION} at most"
             );
         }
-        let header = serde_json::from_slice::<FileHeader>(header_line).ok();
         let Some(header) = header.filter(|header| header.network_id == self.network_id) else {
             return Ok(LogContent::default());
         };
         let mut entries = Vec::from_iter(lines.map(|line| serde_json::from_slice::<LogEntry>(line).ok()));
-        if entries.contains(&None) || !header.matches_body(&bytes[header_line.len()..]) {
+        if entries.contains(&None) || !header.matches_body(body) {
             tracing::warn!("{} is damaged; copying the other operators' rounds", self.path.display());
             // A false round can only make a draw late, whereas a false commit time could clear a flag.
             entries.retain(|entry| matches!(entry, Some(LogEntry::Rounds { .. })));
@@ -130,6 +139,7 @@ impl LogFile {
             boot_time_us: is_same_boot.then_some(header.boot_time_us),
             entries: entries.into_iter().flatten().collect(),
             may_be_stale: !header.tenure_id.is_some_and(is_continued) || header.checksum.is_none(),
+            ..LogContent::default()
         })
     }
 
@@ -186,7 +196,8 @@ mod tests {
 
     use super::*;
 
-    const TENURE: ShareTenure = ShareTenure { id: u64::MAX, previous_id: None };
+    const TENURE: ShareTenure =
+        ShareTenure { id: u64::MAX, previous_id: None, has_common_origin: false, has_other_directory: false };
     const LAST_REGULAR_ROUND: Round = Round(10);
 
     fn build_entry(round: u64) -> LogEntry {
@@ -211,7 +222,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let file = create_file(directory.path());
         let entries = vec![build_entry(1), LogEntry::Complete, build_entry(2)];
-        let content = LogContent { boot_time_us: Some(7), entries, may_be_stale: false };
+        let content = LogContent { boot_time_us: Some(7), entries, ..LogContent::default() };
         assert_eq!(file.read_content().unwrap(), content);
         let rebooted_file = LogFile { boot_id: Some(ByteArray([3; _])), ..file };
         assert_eq!(rebooted_file.read_content().unwrap(), LogContent { boot_time_us: None, ..content });
@@ -224,7 +235,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         create_file(directory.path());
         for (previous_id, expected) in [(Some(TENURE.id), false), (Some(2), true), (None, true)] {
-            let file = open_file(directory.path(), ShareTenure { id: 1, previous_id });
+            let file = open_file(directory.path(), ShareTenure { id: 1, previous_id, ..TENURE });
             assert_eq!(file.read_content().unwrap().may_be_stale, expected, "previous_id is {previous_id:?}");
         }
     }
@@ -292,8 +303,8 @@ mod tests {
     fn a_later_version_and_a_failed_read_are_errors() {
         let directory = tempfile::tempdir().unwrap();
         let file = open_file(directory.path(), TENURE);
-        fs::write(&file.path, "{\"format_version\": 2}\n").unwrap();
-        assert!(format!("{:#}", file.read_content().unwrap_err()).contains("format_version is 2"));
+        fs::write(&file.path, "{\"format_version\": 3}\n").unwrap();
+        assert!(format!("{:#}", file.read_content().unwrap_err()).contains("format_version is 3"));
         fs::remove_file(&file.path).unwrap();
         fs::create_dir(&file.path).unwrap();
         assert!(file.read_content().is_err());

@@ -407,6 +407,7 @@ impl NodeTask {
         let mut share_tenure = self.directive.share_tenure;
         // A file of the previous launch lacks what an earlier process of this one has signed.
         share_tenure.previous_id.take_if(|_| self.has_started);
+        share_tenure.has_common_origin &= !self.has_started;
         self.has_started = true;
         let result = self.create_directory();
         self.is_directory_missing = result.is_err();

@@ -287,6 +287,8 @@ impl Supervisor {
             state.replica.get_generation().zip(history.launch_id).map(|(generation, id)| ShareTenure {
                 id: id.wrapping_add(generation),
                 previous_id: history.previous_launch_id.map(|id| id.wrapping_add(generation)),
+                has_common_origin: history.has_common_origin,
+                has_other_directory: generation > 0 || history.is_replacement != Some(false),
             });
         // A validator that may have missed a receipt first queries a quorum. If all did, a launch would be quadratic.
         let may_be_late = self.has_other_machines()

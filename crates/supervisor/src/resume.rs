@@ -102,9 +102,13 @@ pub(crate) fn record_beacon_continuity(
     let may_be_copy = is_new_instance || history.may_be_copy(data_dir)?;
     let last_launch_id = history.launch_id.replace(rand::random());
     if !std::mem::replace(&mut history.is_launch_id_unused, true) {
-        history.previous_launch_id = last_launch_id;
+        (history.previous_launch_id, history.has_common_origin) = (last_launch_id, last_launch_id.is_none());
     }
-    history.previous_launch_id.take_if(|_| may_be_copy);
+    // The directory of a single machine has the files of all operators.
+    if may_be_copy && settings.placement.hosts.len() > 1 {
+        history.previous_launch_id = None;
+        history.has_common_origin &= history.started_nodes.is_empty();
+    }
     if history.marker.is_none() && settings.round_seed.is_some() {
         (history.needs_round_jump, history.round_jump_seed) = (true, settings.round_seed);
     } else if may_be_copy && (settings.copy_id != 0 || !history.started_nodes.is_empty()) {

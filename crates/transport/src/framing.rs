@@ -27,7 +27,7 @@ const MAX_CUTOFF_FRAME_BYTES: usize = MAX_CUTOFF_QUERY_COUNT
     * (size_of::<wildgate_types::CutoffQuery>() + MAX_QUERY_RANGE_COUNT * ROUND_RANGE_BYTES);
 /// A full `Message::SignedRounds`.
 const MAX_SIGNED_ROUNDS_FRAME_BYTES: usize =
-    MAX_SIGNED_RANGE_COUNT * ROUND_RANGE_BYTES + MAX_OPERATOR_FRAME_BYTES;
+    MAX_SIGNED_RANGE_COUNT * size_of::<wildgate_types::SignedRange>() + MAX_OPERATOR_FRAME_BYTES;
 /// The largest shard, which is a whole payload under full replication, or a segment. `OversizedFrames` can raise it.
 const MAX_VALIDATOR_FRAME_BYTES: usize = 2 * MAX_BATCH_PAYLOAD_BYTES;
 /// A batch's header and the length prefixes of its shards.

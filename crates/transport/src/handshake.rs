@@ -25,7 +25,7 @@ use crate::error::ConnectionError;
 use crate::noise::{ExchangeKey, KEY_BYTES, create_builder, create_nonce_builder};
 
 const MAGIC: [u8; 8] = *b"wildgate";
-pub const WIRE_VERSION: u16 = 7;
+pub const WIRE_VERSION: u16 = 8;
 const NOISE_PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 /// The magic, wire version, network id and identity, padded with zeros, and then the instance tag.
 const PREAMBLE_BYTES: usize = 48;

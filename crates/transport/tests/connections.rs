@@ -215,7 +215,7 @@ async fn a_peer_with_wire_version_1_is_refused_with_both_versions() {
     stream.write_all(&preamble).await.unwrap();
     producer.wait_for_event(TransportEvent::Disconnected(FIRST)).await;
     let error = producer.transport.get_dial_error(FIRST).unwrap();
-    assert!(error.contains("the peer uses wire version 1; this node uses version 7"), "{error}");
+    assert!(error.contains("the peer uses wire version 1; this node uses version 8"), "{error}");
 }
 
 #[tokio::test]

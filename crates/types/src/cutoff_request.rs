@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::decode_bounded_list;
-use crate::limits::{MAX_CUTOFF_QUERY_COUNT, MAX_QUERY_RANGE_COUNT};
+use crate::limits::{MAX_CUTOFF_QUERY_COUNT, MAX_QUERY_RANGE_COUNT, MAX_SIGNED_RANGE_COUNT, OPERATOR_COUNT};
 use crate::{Digest, Height, ProducerId, Round};
 
 /// The rounds from `first` to `last`, inclusive.
@@ -38,6 +38,9 @@ impl From<Round> for RoundRange {
         Self { first: round, last: round }
     }
 }
+
+/// By operator: the highest token that the sender knows. An operator raises its own whenever its file may lack signatures.
+pub type FencingTokens = [u64; OPERATOR_COUNT];
 
 /// Describes a block with draws, whose commit the sender has verified.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -80,8 +83,37 @@ pub struct CutoffReply {
     pub send_time_us: u64,
     /// The highest round that has been due on the machine's clock since the operator's process started.
     pub max_due_round: Round,
+    pub fencing_tokens: FencingTokens,
     #[borsh(deserialize_with = "decode_query_list")]
     pub answers: Vec<CutoffAnswer>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedRoundsRequest {
+    /// That of the sender. The recipient stores it before it replies.
+    pub fencing_token: u64,
+    /// On the sender's monotonic clock.
+    pub send_time_us: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedRange {
+    pub range: RoundRange,
+    /// An upper bound of the time since the first signature on these rounds; `u64::MAX` if that is unknown.
+    pub age_us: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedRoundsReply {
+    pub request: SignedRoundsRequest,
+    pub fencing_tokens: FencingTokens,
+    /// Every round that the sender may have signed.
+    #[borsh(deserialize_with = "decode_signed_ranges")]
+    pub ranges: Vec<SignedRange>,
+}
+
+fn decode_signed_ranges(reader: &mut impl io::Read) -> io::Result<Vec<SignedRange>> {
+    decode_bounded_list(reader, MAX_SIGNED_RANGE_COUNT, SignedRange::deserialize_reader)
 }
 
 fn decode_query_ranges(reader: &mut impl io::Read) -> io::Result<Vec<RoundRange>> {

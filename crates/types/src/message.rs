@@ -7,12 +7,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::encoding::decode_bounded_list;
 use crate::limits::{
     MAX_BATCH_BEACON_ENTRY_COUNT, MAX_BLOCK_BATCH_COUNT, MAX_BUNDLE_PROPOSAL_COUNT,
-    MAX_SHARD_REQUEST_HEIGHT_COUNT, MAX_SIGNED_RANGE_COUNT,
+    MAX_SHARD_REQUEST_HEIGHT_COUNT,
 };
 use crate::{
     Batch, BeaconAttestation, BeaconEntry, Blob, Block, BlsSignature, CommittedSegment, Committee,
-    CutoffReply, CutoffRequest, Height, HistoryQuery, HistoryReply, QuorumCertificate, Rank, Round,
-    RoundRange, Shard, TimeoutCertificate, View, VoteData,
+    CutoffReply, CutoffRequest, Height, HistoryQuery, HistoryReply, QuorumCertificate, Rank, Round, Shard,
+    SignedRoundsReply, SignedRoundsRequest, TimeoutCertificate, View, VoteData,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
@@ -124,10 +124,9 @@ pub enum Message {
         backlog_bytes: u32,
     },
     CutoffReply(CutoffReply),
-    /// From an operator that has lost its file to the other two.
-    SignedRoundsRequest,
-    /// The reply to `SignedRoundsRequest`: every round that the sender may have signed.
-    SignedRounds(#[borsh(deserialize_with = "decode_signed_rounds")] Vec<RoundRange>),
+    /// From an operator whose file may lack signatures to the other two.
+    SignedRoundsRequest(SignedRoundsRequest),
+    SignedRounds(SignedRoundsReply),
 
     /// From the leader to a learner: consecutive proposals that have their certificates, and so need no vote.
     ProposalBundle(#[borsh(deserialize_with = "decode_proposals")] Vec<Proposal>),
@@ -144,10 +143,6 @@ pub enum Message {
 
     /// For the relay layer, which passes the messages in it to the state machine.
     Relay(crate::RelayMessage),
-}
-
-fn decode_signed_rounds(reader: &mut impl io::Read) -> io::Result<Vec<RoundRange>> {
-    decode_bounded_list(reader, MAX_SIGNED_RANGE_COUNT, RoundRange::deserialize_reader)
 }
 
 fn decode_proposals(reader: &mut impl io::Read) -> io::Result<Vec<Proposal>> {

@@ -1,6 +1,8 @@
 //! Connects the `SigningLog` to the rounds, the producers, the other operators and the owner's disk.
 
-use wildgate_types::{CutoffReply, Message, OperatorIndex, Peer, Round};
+use std::time::Duration;
+
+use wildgate_types::{CutoffReply, Message, OperatorIndex, Peer, Round, SignedRoundsRequest};
 
 use super::{Operator, RESERVATION_LEAD_MS};
 use crate::signing_log::StoredRound;
@@ -27,6 +29,7 @@ impl Operator {
 
     /// The owner performs the write, and then calls `handle_write_result`. There is no further one until then.
     pub fn poll_log_write(&mut self, now: Now) -> Option<LogWrite> {
+        self.send_copy_messages(now.uptime);
         self.log.as_mut()?.poll_write(now)
     }
 
@@ -41,17 +44,26 @@ impl Operator {
             .extend(replies.into_iter().map(|(sender, reply)| (sender, Message::CutoffReply(reply))));
     }
 
-    pub(super) fn request_missing_copies(&mut self) {
-        let operators = self.log.iter().flat_map(|log| log.list_missing_copies());
-        self.messages.extend(operators.map(|index| (Peer::Operator(index), Message::SignedRoundsRequest)));
+    /// Unlike other messages, these state a time of the monotonic clock.
+    fn send_copy_messages(&mut self, uptime: Duration) {
+        let Some(log) = &mut self.log else { return };
+        if std::mem::take(&mut self.is_copy_request_due) {
+            self.messages.extend(log.list_copy_requests(uptime));
+        }
+        self.messages.extend(log.take_copies(uptime));
     }
 
     /// An operator that lacks its own file answers too, or a network without these files could not start.
-    pub(super) fn send_signed_rounds(&mut self, unix_ms: u64, requester: OperatorIndex) {
-        if let Some(log) = &self.log
-            && self.copy_paces[requester.to_usize()].take_token(unix_ms)
+    pub(super) fn handle_copy_request(
+        &mut self,
+        unix_ms: u64,
+        sender: OperatorIndex,
+        request: SignedRoundsRequest,
+    ) {
+        if let Some(log) = &mut self.log
+            && self.copy_paces[sender.to_usize()].take_token(unix_ms)
         {
-            self.messages.push((Peer::Operator(requester), Message::SignedRounds(log.list_ranges())));
+            log.handle_copy_request(sender, request);
         }
     }
 }

@@ -6,7 +6,7 @@ use wildgate_directives::BeaconFaults;
 use wildgate_operator_core::{LogContent, LogEntry};
 use wildgate_types::{ProducerId, Round};
 
-use crate::draw_network::{ALL_OPERATORS, DrawNetwork, Failure, PERIOD_MS, SavedDraw};
+use crate::draw_network::{ALL_OPERATORS, DrawNetwork, Failure, OperatorNode, PERIOD_MS, SavedDraw};
 use crate::faults::{build_drift, build_stall};
 
 const STEP_COUNT: usize = 80;
@@ -20,6 +20,9 @@ enum Action {
     BackUpOperator,
     /// That operator returns to the copy, as a replaced machine or a snapshot does.
     RestoreOperator,
+    ReplaceOperator,
+    /// The process of the replaced machine continues.
+    ResumeOriginal,
     PauseOperators,
     ResumeOperators,
     FailDisks,
@@ -66,6 +69,7 @@ struct RandomRun {
     /// Each with the time from its commit to the true due time of its round, and whether its producer was running.
     draws: Vec<(SavedDraw, i64, bool)>,
     backup: Option<(usize, LogContent)>,
+    original: Option<(usize, OperatorNode)>,
 }
 
 impl RandomRun {
@@ -109,6 +113,16 @@ impl RandomRun {
                         LogContent { boot_time_us: None, may_be_stale: true, ..file };
                 }
             }
+            ReplaceOperator => {
+                if self.original.is_none() && has_trusted_files(network) {
+                    self.original = Some((indexes[0], network.replace_operator(indexes[0])));
+                }
+            }
+            ResumeOriginal => {
+                if let Some((index, original)) = self.original.take() {
+                    network.resume_original(index, original);
+                }
+            }
             StopOperators(failure) => network.stop_operators(&indexes, failure),
             PauseOperators => network.pause_operators(&indexes, true),
             ResumeOperators => resume_operators(network, &indexes),
@@ -150,10 +164,9 @@ impl RandomRun {
 }
 
 fn has_trusted_files(network: &DrawNetwork) -> bool {
-    network
-        .operators
-        .iter()
-        .all(|node| node.file.entries.contains(&LogEntry::Complete) && !node.file.may_be_stale)
+    network.operators.iter().all(|node| {
+        node.file.entries.contains(&LogEntry::Complete) && !node.file.may_be_stale && !node.is_superseded
+    })
 }
 
 fn resume_operators(network: &mut DrawNetwork, indexes: &[usize]) {
@@ -183,7 +196,8 @@ fn run_seeds(action_groups: &[&[Action]], prepare_network: impl Fn(&mut DrawNetw
     let multiplier = std::env::var("WILDGATE_SEED_MULTIPLIER").map_or(1, |text| text.parse().unwrap());
     let mut counts = DrawCounts::default();
     for seed in 0..500 * multiplier {
-        let mut run = RandomRun { network: DrawNetwork::new(seed), draws: Vec::new(), backup: None };
+        let mut run =
+            RandomRun { network: DrawNetwork::new(seed), draws: Vec::new(), backup: None, original: None };
         prepare_network(&mut run.network);
         // Each run omits some faults, so that others occur more often.
         let mut actions = action_groups.concat();
@@ -241,6 +255,15 @@ fn a_draw_on_a_known_value_is_late_under_all_faults_and_takeovers_of_the_lease()
 fn a_draw_on_a_known_value_is_late_although_an_operator_returns_to_an_old_file() {
     let restore_actions = &[BackUpOperator, RestoreOperator, RestoreOperator];
     let counts = run_seeds(&[OUTAGE_ACTIONS, LOSS_ACTIONS, EARLY_ROUND_ACTIONS, restore_actions], |_| {});
+    assert!(counts.known_early > 100, "the runs have too few early rounds: {counts:?}");
+}
+
+#[test]
+fn a_draw_on_a_known_value_is_late_although_a_replaced_process_resumes() {
+    let actions =
+        &[ReplaceOperator, ReplaceOperator, ResumeOriginal, DriftOperators, DriftOperators, LeakRound];
+    let counts =
+        run_seeds(&[OUTAGE_ACTIONS, &[StopOperators(Failure::PowerLoss), ChangeDelays], actions], |_| {});
     assert!(counts.known_early > 100, "the runs have too few early rounds: {counts:?}");
 }
 

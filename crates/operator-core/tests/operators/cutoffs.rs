@@ -12,13 +12,13 @@ use crate::faults::{build_drift, build_stall};
 const FAILURES: [Failure; 3] = [Failure::Crash, Failure::PowerLoss, Failure::Wipe];
 const TIMEOUT_MS: u64 = LOWER_ANSWER_TIMEOUT.as_millis() as u64;
 
-fn restart_operators(network: &mut DrawNetwork, indexes: &[usize], failure: Failure) {
+pub fn restart_operators(network: &mut DrawNetwork, indexes: &[usize], failure: Failure) {
     network.stop_operators(indexes, failure);
     network.start_operators(indexes);
 }
 
 /// Operators 0 and 1 sign `round` on request during a drift, which then ends.
-fn publish_early_round(network: &mut DrawNetwork, round: u64) {
+pub fn publish_early_round(network: &mut DrawNetwork, round: u64) {
     network.set_faults(&[0, 1], &build_drift(-3_600_000, 0.0));
     network.request_round(0, round);
     network.run_for(200);

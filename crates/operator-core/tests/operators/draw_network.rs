@@ -123,6 +123,8 @@ pub struct OperatorNode {
     /// It sends this for both rounds of each answer, and counts as a signer of every round.
     pub false_answer: Option<Round>,
     pub write_count: usize,
+    /// The process has outlived a replacement, so its next start distrusts the file.
+    pub is_superseded: bool,
 }
 
 impl OperatorNode {
@@ -130,7 +132,7 @@ impl OperatorNode {
         self.write_count += 1;
         match write {
             LogWrite::Replace { boot_time_us, entries } => {
-                self.file = LogContent { boot_time_us: Some(boot_time_us), entries, may_be_stale: false }
+                self.file = LogContent { boot_time_us: Some(boot_time_us), entries, ..LogContent::default() }
             }
             LogWrite::Append(entries) => self.file.entries.extend(entries),
         }
@@ -223,6 +225,9 @@ impl DrawNetwork {
             if let Some((_, write)) = node.write.take().filter(|_| self.generator.random()) {
                 node.apply_write(write);
             }
+            if std::mem::take(&mut node.is_superseded) {
+                node.file.entries.retain(|entry| *entry != LogEntry::Complete);
+            }
             if failure >= Failure::PowerLoss {
                 (node.machine.boot_ms, node.file.boot_time_us) = (self.time_ms, None);
             }
@@ -232,6 +237,21 @@ impl DrawNetwork {
                 self.signers.lock().retain(|_, signers| *signers != BTreeSet::from([index]));
             }
         }
+    }
+
+    /// Starts the operator on an empty machine. Returns the original, whose process is suspended.
+    pub fn replace_operator(&mut self, index: usize) -> OperatorNode {
+        let original = std::mem::take(&mut self.operators[index]);
+        self.stop_operators(&[index], Failure::Wipe);
+        self.start_operators(&[index]);
+        original
+    }
+
+    /// The replacement disappears, and `original` continues without a restart.
+    pub fn resume_original(&mut self, index: usize, mut original: OperatorNode) {
+        self.stop_operators(&[index], Failure::Wipe);
+        (original.is_superseded, original.file.may_be_stale) = (original.process.is_some(), true);
+        self.operators[index] = original;
     }
 
     pub fn pause_operators(&mut self, indexes: &[usize], is_paused: bool) {

@@ -6,3 +6,4 @@ mod cutoffs;
 mod draw_network;
 mod faults;
 mod on_demand;
+mod stale_logs;

@@ -355,7 +355,8 @@ fn a_draw_is_covered_once_the_operators_reply_and_its_lag_blocks_get_a_deadline(
             signed_round: Round(0),
         };
         let answers = queries.into_iter().map(build_answer).collect();
-        let reply = CutoffReply { producer, send_time_us, max_due_round: Round(1), answers };
+        let reply =
+            CutoffReply { producer, send_time_us, max_due_round: Round(1), fencing_tokens: [0; _], answers };
         for operator in recipients {
             fixture.producer.handle_message(fixture.now, operator, Message::CutoffReply(reply.clone()));
         }
