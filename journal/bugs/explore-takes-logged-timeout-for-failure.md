@@ -4,9 +4,9 @@ Found by a model tester. Without a JUnit file, the log line counted as the failu
 
 **Cause.** Any new line that matched the timeout pattern outranked the exception.
 
-**Fix.** A failed assertion comes first, then an exception after the last line about a timeout. Output [without any
-exception](explore-takes-logged-timeout-without-exception.md) is still open.
+**Fix.** At first a failed assertion came first, then an exception after the last line about a timeout. That ranking is gone: such output
+gets a verdict only if [both readings](../explore-timeouts.md) give the same one.
 
-**Cost.** An assertion that only follows from a timeout now counts, as it does with JUnit.
+**Cost.** Under a long delay the failure is `undecided`, and not `reproduced`, unless there is a JUnit file.
 
-**Test.** `test_logged_timeout_hides_no_failed_assertion`, `logged_timeout_does_not_hide_an_exception`.
+**Test.** `test_logged_timeout_hides_no_failed_assertion`.

@@ -4,6 +4,8 @@ It remains from the fix of [a bug that a model tester found](explore-takes-logge
 
 **Cause.** A line such as `FAIL: charged twice` cannot be told from the summary that a runner prints after a real timeout.
 
-**Open.** No fix has been tried. Such a failure could be `undecided`. A JUnit file avoids it.
+**Fix.** Such output is a possible timeout, which gets a verdict only if [both readings](../explore-timeouts.md) give the same one.
 
-**Test.** `test_logged_timeout_hides_no_failure_without_an_exception`, an expected failure.
+**Cost.** A correct app whose runner prints a summary and writes no JUnit file is `undecided` if a long delay exceeds its timeout.
+
+**Test.** `test_logged_timeout_hides_no_failure_without_an_exception`, `output_that_mentions_a_timeout_establishes_no_other_failure_and_hides_none`.

@@ -13,8 +13,9 @@ from harness.conditions import require_setup
 from harness.processes import BINARY, run_process
 
 SHORT_SEARCH = ("--seed=1", "--runs=0", "--long-delay=0", "--jobs=4")
+LONG_SEARCH = ("--seed=1", "--runs=0", "--long-delay=4s", "--jobs=4")
 APP_PRELUDE = """
-import http.client, json, os, random, shutil, signal, socket, sys, time
+import http.client, json, os, shutil, signal, socket, sys, time
 from harness.connections import open_connection, send_request
 URL = os.environ["WILDGATE_URL"]
 
@@ -26,6 +27,12 @@ def save_bet(idempotency_key="bet", key="table", timeout_s=60):
         statuses.append(status)
         time.sleep(1 if status in (429, 503) else 0.05)
     return statuses
+
+def has_fault(*words):
+    '''Whether the run's scenario has all `words`. Unlike a deadline, that does not depend on the machine's load.'''
+    path = os.environ["PYTEST_ADDOPTS"].rpartition("=")[2].replace("tests.xml", "scenario.toml")
+    with open(path) as file:
+        return all(word in text for text in [file.read()] for word in words)
 
 def count_run():
     with open("runs", "ab", buffering=0) as file:
@@ -133,43 +140,62 @@ def test_failure_names_the_port_and_the_faults_of_the_scenario(explore_app, tmp_
     assert ["lose_response" in fault for fault in report["failures"][0]["faults"]] == [True]
 
 
-@pytest.mark.open_bug("the search has passed", is_intermittent=True)
 def test_logged_timeout_hides_no_failure_without_an_exception(explore_app):
     source = """
-if len(save_bet(timeout_s=1)) and time.monotonic() > START_TIME + 3:
+save_bet()
+if has_fault("hold_write", "4s"):
     sys.exit("request timed out, retrying\\nFAIL: charged twice")
 """
-    exit_code, _ = explore_app("START_TIME = time.monotonic()" + source, "--seed=1", "--runs=0", "--long-delay=4s")
-    assert exit_code != 0, "the search has passed"
+    exit_code, report = explore_app(source, *LONG_SEARCH)
+    [failure] = report["failures"]
+    assert (exit_code, failure["status"], failure["message"]) == (3, "undecided", "FAIL: charged twice")
 
 
-@pytest.mark.open_bug("a correct app is blamed", is_intermittent=True)
 def test_exception_of_a_wrapper_does_not_replace_a_timeout(explore_app):
     source = """
 import subprocess
-deadline = time.monotonic() + 3
 save_bet()
-if time.monotonic() > deadline:
+if has_fault("hold_write", "4s"):
     subprocess.run([sys.executable], input=b"raise TimeoutError", check=True)
 """
-    assert explore_app(source, "--seed=1", "--runs=0", "--long-delay=4s", "--jobs=4")[0] != 4, "a correct app is blamed"
+    exit_code, report = explore_app(source, *LONG_SEARCH)
+    assert (exit_code, ["JUnit" in failure["note"] for failure in report["failures"]]) == (3, [True])
 
 
-@pytest.mark.open_bug("a correct app is blamed", is_intermittent=True)
-def test_delays_on_many_keys_explain_a_timeout(explore_app):
+def test_delays_on_many_keys_are_not_blamed_for_a_timeout(explore_app):
     source = """
-deadline = time.monotonic() + 5
-for index in range(20):
+for index in range(3):
     save_bet(str(index), f"wallet/{index}")
-    if time.monotonic() > deadline:
-        raise TimeoutError
+if has_fault("hold_write", "300ms", "per_key"):
+    raise TimeoutError
 """
-    assert explore_app(source, *SHORT_SEARCH)[0] != 4, "a correct app is blamed"
+    exit_code, report = explore_app(source, *SHORT_SEARCH)
+    assert (exit_code, ["each key" in failure["note"] for failure in report["failures"]]) == (3, [True])
 
 
-@pytest.mark.open_bug("a correct app is blamed", is_intermittent=True)
-def test_port_that_concurrent_runs_share_is_no_failure(explore_app):
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        port = listener.getsockname()[1]
-    source = f"time.sleep(random.random() / 2)\nwith socket.create_server(('127.0.0.1', {port})): save_bet()"
-    assert explore_app(source, "--runs=0", "--long-delay=4s", "--time-limit=80s")[0] != 4, "a correct app is blamed"
+def test_hang_on_one_of_many_keys_is_reproduced_with_one_request(explore_app):
+    source = """
+if 504 in [save_bet(str(index), f"wallet/{index}") for index in range(3)][2]:
+    raise TimeoutError
+"""
+    exit_code, report = explore_app(source, *SHORT_SEARCH)
+    assert (exit_code, "per key" in report["failures"][0]["faults"][0]) == (4, False)
+
+
+def test_failure_of_concurrent_runs_is_not_reproduced(explore_app):
+    """The search's run fails, and so does each replay that overlaps with another."""
+    source = """
+import fcntl
+if 504 in save_bet():
+    with open("lock", "w") as file:
+        fcntl.flock(file, fcntl.LOCK_SH)
+        if count_run() == 1:
+            sys.exit("OSError: the file is in use")
+        time.sleep(1)
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            sys.exit("OSError: the file is in use")
+"""
+    exit_code, report = explore_app(source, *SHORT_SEARCH)
+    assert (exit_code, [failure["status"] for failure in report["failures"]]) == (3, ["not_reproduced"])

@@ -68,8 +68,7 @@ def test_down_leaves_rendezvous_running(stack, tmp_path):
     assert wait_for_exits([run.process.pid], 20), "the run outlives `down`"
 
 
-@pytest.mark.open_bug("the directories of the search remain")
-def test_killed_explore_leaves_directories(tmp_path):
+def test_next_launch_removes_the_directories_of_a_killed_explore(tmp_path):
     (directory := tmp_path / "tmp").mkdir()
     options = {"cwd": tmp_path, "env": os.environ | {"TMPDIR": str(directory)}}
     command = [BINARY, "explore", "--", "sh", "-c", "touch started; exec sleep 100"]

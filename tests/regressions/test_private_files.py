@@ -40,7 +40,7 @@ def test_restored_nodes_have_private_files(create_network):
 
 def test_explore_creates_no_open_directory(tmp_path):
     (temporary_directory := tmp_path / "tmp").mkdir()
-    app = 'stat -c %a "$TMPDIR"/wildgate-explore-* > modes.txt; exit 1'
+    app = 'stat -c %a "$TMPDIR"/wildgate-* > modes.txt; exit 1'
     command = [BINARY, "explore", "--report-dir", "report", "--", "sh", "-c", app]
     run_process(*OPEN_UMASK_PREFIX, "env", f"TMPDIR={temporary_directory}", *command, cwd=tmp_path)
     assert set((tmp_path / "modes.txt").read_text().split()) == {"700"}

@@ -41,7 +41,7 @@ fn format_name_suffix(directory: &Path) -> io::Result<String> {
 }
 
 impl TemporaryDataDir {
-    pub(crate) fn create_directory() -> Result<Self> {
+    pub fn create_directory() -> Result<Self> {
         let mut initial = create_private_directory(NAME_PREFIX)?;
         let lock = File::open(&initial)?;
         lock.lock().context("cannot lock a temporary directory")?;

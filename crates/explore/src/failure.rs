@@ -9,8 +9,6 @@ const MAX_MESSAGE_CHARACTERS: usize = 200;
 /// Starts the lines that the TypeScript SDK appends to an error's message. They differ in every run, and `node --test`
 /// joins them with the first line.
 const SDK_DIAGNOSTICS_PREFIX: &str = "wildgate network: ";
-/// Precedes the traceback of an exception that is raised `from` the previous one.
-const PYTHON_CAUSE_PREFIX: &str = "The above exception was the direct cause";
 
 fn compile_pattern(pattern: &str) -> Regex {
     Regex::new(pattern).expect("the tests use every pattern")
@@ -19,6 +17,7 @@ fn compile_pattern(pattern: &str) -> Regex {
 /// Values differ between tests and runs, so only a message's words identify its group.
 static VALUE_PATTERN: LazyLock<Regex> =
     LazyLock::new(|| compile_pattern(r#"\[.*\]|\{.*\}|'[^']*'|"[^"]*"|[0-9a-f-]{8,}|[+-]?\d[\d.]*"#));
+static QUOTE_PATTERN: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r#"\B'[^']*'\B|"[^"]*""#));
 /// It must not match source code in a traceback, such as `timeout=5`.
 static TIMEOUT_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
@@ -30,7 +29,6 @@ static EXCEPTION_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
         r"^(E\s+)?(Unhandled exception\. )?([\w.]*(Error|Exception|Failure)\b|thread .* panicked)|^E\s+assert ",
     )
 });
-static ASSERTION_PATTERN: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"^(E\s+)?\S*[Aa]ssert"));
 static ERROR_PATTERN: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"(?i)fail|error|expected|not ok"));
 
 /// In the order in which they explain a run best.
@@ -45,6 +43,15 @@ pub enum Group {
     ExitCode(i32),
     /// A test has timed out, or the command has hung.
     Timeout,
+    /// A text that mentions a timeout, but does not establish that the timeout was the failure. It has the message
+    /// without its values.
+    PossibleTimeout(String),
+}
+
+impl Group {
+    pub fn may_be_timeout(&self) -> bool {
+        matches!(self, Self::Timeout | Self::PossibleTimeout(_))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -60,6 +67,10 @@ fn remove_values(line: &str) -> String {
     VALUE_PATTERN.replace_all(line, "_").into_owned()
 }
 
+fn remove_quotes(line: &str) -> String {
+    QUOTE_PATTERN.replace_all(line, "_").into_owned()
+}
+
 impl Failure {
     pub fn new(group: Group, message: impl Into<String>) -> Self {
         Self { group, message: message.into(), test: None }
@@ -70,10 +81,11 @@ impl Failure {
         let line = text.lines().map(str::trim).find(|line| !line.is_empty()).unwrap_or("the test failed");
         let message: String =
             line.chars().filter(|character| !character.is_control()).take(MAX_MESSAGE_CHARACTERS).collect();
-        let group = if TIMEOUT_PATTERN.is_match(line) {
-            Group::Timeout
-        } else {
-            Group::Message(remove_values(&message))
+        // An assertion may quote a value such as 'timed out'.
+        let group = match [line, &remove_quotes(line)].map(|line| TIMEOUT_PATTERN.is_match(line)) {
+            [false, _] => Group::Message(remove_values(&message)),
+            [true, false] => Group::PossibleTimeout(remove_values(&message)),
+            [true, true] => Group::Timeout,
         };
         Self { group, message, test }
     }
@@ -97,25 +109,6 @@ pub fn parse_junit(text: &str) -> Vec<Failure> {
     failures.into_iter().map(|(_, failure)| failure).collect()
 }
 
-/// The indexes of the lines with an exception that is no timeout, is not raised from one, and does not continue the
-/// message of one, as pytest's `E assert False` does.
-fn list_other_exceptions(lines: &[&str]) -> Vec<usize> {
-    let is_pytest_message = |line: &&str| line.split_whitespace().next() == Some("E");
-    let (mut indexes, mut follows_timeout, mut has_timeout_cause) = (Vec::new(), false, false);
-    for (index, line) in lines.iter().enumerate() {
-        let is_continuation = index > 0 && lines[index - 1..=index].iter().all(is_pytest_message);
-        if line.starts_with(PYTHON_CAUSE_PREFIX) {
-            has_timeout_cause = follows_timeout;
-        } else if EXCEPTION_PATTERN.is_match(line) && !(is_continuation && follows_timeout) {
-            follows_timeout = std::mem::take(&mut has_timeout_cause) || TIMEOUT_PATTERN.is_match(line);
-            indexes.extend((!follows_timeout).then_some(index));
-        } else {
-            follows_timeout |= TIMEOUT_PATTERN.is_match(line);
-        }
-    }
-    indexes
-}
-
 /// The lines that a passing run prints, which explain no failure.
 #[derive(Default)]
 pub struct KnownOutput(HashSet<String>);
@@ -125,23 +118,26 @@ impl KnownOutput {
         Self(strip_ansi_escapes::strip_str(output).lines().map(|line| remove_values(line.trim())).collect())
     }
 
-    /// The failure of a command without a JUnit file. A line about a timeout may be the log of a retry, so it is the
-    /// failure only if no assertion has failed and no other exception follows it.
+    /// The failure of a command without a JUnit file. A line about a timeout may be the log of a retry, and another error
+    /// may only report a timeout. So a timeout is established only if it ends the output and is its only error.
     pub fn find_failure(&self, output: &str, exit_code: i32) -> Failure {
         let output = strip_ansi_escapes::strip_str(output);
-        let lines = output.lines().map(str::trim).filter(|line| !self.0.contains(&remove_values(line)));
-        let lines = Vec::from_iter(lines);
-        let exception_indexes = list_other_exceptions(&lines);
-        let last_timeout_index = lines.iter().rposition(|line| TIMEOUT_PATTERN.is_match(line));
-        let line = (exception_indexes.iter().find(|index| ASSERTION_PATTERN.is_match(lines[**index])))
-            .or_else(|| exception_indexes.iter().find(|index| Some(**index) > last_timeout_index))
-            .map(|index| &lines[*index])
-            .or_else(|| lines.iter().find(|line| TIMEOUT_PATTERN.is_match(line)))
-            .or_else(|| lines.iter().find(|line| ERROR_PATTERN.is_match(line)));
-        match line {
-            Some(line) => Failure::from_message(line, None),
-            None => {
+        let is_new = |line: &&str| !line.is_empty() && !self.0.contains(&remove_values(line));
+        let lines = Vec::from_iter(output.lines().map(str::trim).filter(is_new));
+        let (timeout_lines, other_lines): (Vec<&str>, Vec<&str>) =
+            lines.iter().partition(|line| TIMEOUT_PATTERN.is_match(line));
+        let error_line = [&EXCEPTION_PATTERN, &ERROR_PATTERN]
+            .into_iter()
+            .find_map(|pattern| other_lines.iter().find(|line| pattern.is_match(line)));
+        match (timeout_lines.last(), error_line) {
+            (None, None) => {
                 Failure::new(Group::ExitCode(exit_code), format!("the command exited with code {exit_code}"))
+            }
+            (None, Some(line)) => Failure::from_message(line, None),
+            (Some(line), None) if lines.last() == Some(line) => Failure::from_message(line, None),
+            (Some(line), _) => {
+                let message = Failure::from_message(error_line.unwrap_or(line), None).message;
+                Failure::new(Group::PossibleTimeout(remove_values(&message)), message)
             }
         }
     }
@@ -149,6 +145,8 @@ impl KnownOutput {
 
 #[cfg(test)]
 mod tests {
+    use itertools::Itertools;
+
     use super::*;
 
     #[test]
@@ -193,35 +191,27 @@ mod tests {
         assert_eq!((failures[0].message.as_str(), &failures[0].group), ("2 !== 1", &failures[1].group));
     }
 
+    /// Every sequence of up to four lines.
     #[test]
-    fn logged_timeout_does_not_hide_an_exception() {
-        for (output, expected) in [
-            ("request timed out\nAssertionError: charged twice", "AssertionError: charged twice"),
-            ("AssertionError: charged twice\nTimeoutError: other test", "AssertionError: charged twice"),
-            ("TimeoutError: retrying\nKeyError: 'ana'", "KeyError: 'ana'"),
-            ("Error: fetch failed\nError: Test timed out\n1 test failed", "Error: Test timed out"),
-        ] {
-            assert_eq!(KnownOutput::default().find_failure(output, 1).message, expected);
+    fn output_that_mentions_a_timeout_establishes_no_other_failure_and_hides_none() {
+        let timeouts = ["request timed out, retrying", "TimeoutError"];
+        let errors = ["FAIL: charged twice", "AssertionError: 2 != 1", "subprocess.CalledProcessError: 1"];
+        let lines = [&timeouts[..], &errors, &["charged twice", ""]].concat();
+        for lines in itertools::repeat_n(lines, 4).multi_cartesian_product() {
+            let group = KnownOutput::default().find_failure(&lines.join("\n"), 1).group;
+            assert_eq!(group.may_be_timeout(), lines.iter().any(|line| timeouts.contains(line)), "{lines:?}");
+            let last_line = lines.iter().rfind(|line| !line.is_empty());
+            let is_established = last_line.is_some_and(|line| timeouts.contains(line))
+                && !lines.iter().any(|line| errors.contains(line));
+            assert_eq!(group == Group::Timeout, is_established, "{lines:?}");
         }
     }
 
     #[test]
-    fn exception_that_only_reports_a_timeout_is_a_timeout() {
-        let cause = "\n\nThe above exception was the direct cause of the following exception:\n\n";
-        for (output, is_timeout) in [
-            ("E   AssertionError: no receipt within 3 s\nE   assert False".into(), true),
-            ("E   AssertionError: no receipt within 3 s\n__ test_b __\nE   assert 1 == 2".into(), false),
-            (format!("TimeoutError{cause}RuntimeError: no bet"), true),
-            (
-                format!("httpx.ReadTimeout: timed out{cause}OSError: no response{cause}RuntimeError: no bet"),
-                true,
-            ),
-            (format!("TimeoutError{cause}RuntimeError: no bet\nKeyError: 'ana'"), false),
-            (format!("request timed out\nKeyError: 'ana'{cause}RuntimeError: no bet"), false),
-        ] {
-            let failure = KnownOutput::default().find_failure(&output, 1);
-            assert_eq!(failure.group == Group::Timeout, is_timeout, "{output}");
-        }
+    fn quoted_timeout_is_not_established() {
+        let get_group = |line| Failure::from_message(line, None).group;
+        assert!(matches!(get_group("assert 'timed out' == 'paid'"), Group::PossibleTimeout(_)));
+        assert_eq!(get_group("the table's test timed out in the dealer's turn"), Group::Timeout);
     }
 
     #[test]

@@ -21,6 +21,7 @@ mod runner;
 mod schedule;
 mod search;
 mod shrink;
+mod simplify;
 mod test_command;
 
 use std::ffi::OsString;
@@ -60,7 +61,7 @@ pub fn explore_app(
     Box::pin(async move {
         let scenario = options.create_scenario()?;
         let runner =
-            Runner::new(scenario, TestCommand::new(&options, command, create_command)?, options.run_timeout);
+            Runner::new(scenario, TestCommand::new(&options, command, create_command)?, options.run_timeout)?;
         output::prepare_directory(&options.report_dir, options.network.scenario.as_deref().map(Path::new))?;
         let exploration = run_steps(&options, runner, &interruption).await?;
         exploration.write_files(&options.report_dir)?;

@@ -65,7 +65,7 @@ fn write_failure(
     let (result, scenario_file) = (&shrunk.result, format!("{name}.toml"));
     let scenario_path = directory.join(&scenario_file);
     let main_failure = result.find_failure(&shrunk.group).context("the run lacks its own failure")?;
-    let other_failures = result.failures.iter().filter(|failure| failure.group != shrunk.group);
+    let other_failures = result.failures.iter().filter(|failure| failure.group != main_failure.group);
     let mut faults = result.schedule.describe_faults()?;
     // Every run has the faults of `--scenario`.
     if faults.is_empty() {
@@ -73,6 +73,7 @@ fn write_failure(
     }
     let failure = ExploredFailure {
         status: shrunk.status,
+        note: shrunk.note,
         message: main_failure.message.clone(),
         other_messages: other_failures
             .dedup_by(|left, right| left.group == right.group)

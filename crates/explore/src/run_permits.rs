@@ -41,6 +41,10 @@ impl RunPermits {
         permits.await.expect("the semaphore is never closed")
     }
 
+    pub fn is_serial(&self) -> bool {
+        self.permit_count == RUN_WEIGHT && self.baseline_duration.is_none()
+    }
+
     pub fn record_duration(&self, duration: Duration) {
         self.recent_duration.set(duration);
     }

@@ -39,8 +39,11 @@ impl RunResult {
         self.schedule.has_long_delay() && self.excess_duration.is_zero()
     }
 
+    /// A possible timeout also repeats a timeout, so that its run does not count as a passed replay.
     pub fn find_failure(&self, group: &Group) -> Option<&Failure> {
-        self.failures.iter().find(|failure| failure.group == *group)
+        let mut failures = self.failures.iter();
+        (failures.clone().find(|failure| failure.group == *group))
+            .or_else(|| failures.find(|failure| *group == Group::Timeout && failure.group.may_be_timeout()))
     }
 }
 

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use futures::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio_util::sync::CancellationToken;
-use wildgate_control::temporary_dir::create_private_directory;
+use wildgate_control::temporary_dir::TemporaryDataDir;
 use wildgate_scenario::Scenario;
 use wildgate_types::BeaconMode;
 
@@ -42,11 +42,13 @@ pub struct Runner {
     pub permits: RunPermits,
     run_timeout: Option<Duration>,
     run_count: Cell<usize>,
+    /// Has the directory of each run. If the search is killed, the next launch removes it.
+    directory: TemporaryDataDir,
 }
 
 impl Runner {
-    pub fn new(scenario: Scenario, command: TestCommand, run_timeout: Option<Duration>) -> Self {
-        Self {
+    pub fn new(scenario: Scenario, command: TestCommand, run_timeout: Option<Duration>) -> Result<Self> {
+        Ok(Self {
             scenario,
             command,
             baseline_duration: None,
@@ -55,7 +57,8 @@ impl Runner {
             permits: RunPermits::new(1, None),
             run_timeout,
             run_count: Cell::new(0),
-        }
+            directory: TemporaryDataDir::create_directory().context("cannot create a temporary directory")?,
+        })
     }
 
     pub fn get_run_count(&self) -> usize {
@@ -88,7 +91,7 @@ impl Runner {
             return Ok(None);
         };
         let directory =
-            create_private_directory("wildgate-explore-").context("cannot create a temporary directory")?;
+            tempfile::tempdir_in(self.directory.get_path()).context("cannot create a temporary directory")?;
         let scenario_text = schedule.format_scenario(&self.scenario)?;
         let command = self.command.build_run_command(&scenario_text, options.test, directory.path())?;
         let added_time = self.estimate_max_added_time(schedule);

@@ -91,10 +91,22 @@ impl Schedule {
     }
 
     /// Whether the faults cost a correct app so little time that they cannot explain a test's timeout.
-    pub fn is_mild(&self) -> bool {
+    pub fn is_mild(&self, profile: &Profile) -> bool {
+        self.is_mild_with(|fault| estimate_selection_count(fault, profile))
+    }
+
+    /// Whether the faults are mild for a test that has only one key.
+    pub fn is_mild_per_key(&self) -> bool {
+        self.is_mild_with(|_| 1)
+    }
+
+    fn is_mild_with(&self, count_selections: impl Fn(&FaultFields) -> u32) -> bool {
         let costly_faults = Vec::from_iter(self.faults.iter().filter(|fault| !is_free(fault)));
+        let count_attempts = |fault: &&FaultFields| {
+            u64::from(count_failed_attempts(fault)) * u64::from(count_selections(fault))
+        };
         !self.has_long_delay()
-            && costly_faults.iter().copied().map(count_failed_attempts).sum::<u32>() <= 2
+            && costly_faults.iter().map(count_attempts).sum::<u64>() <= 2
             && costly_faults.iter().all(|fault| fault.count == Some(1) && fault.once_per_kind.is_none())
     }
 
@@ -194,9 +206,19 @@ mod tests {
         let refusal = create_fault([&json!({"type": "refuse_write", "count": 1, "retry_after": "0s"})]);
         let loss = create_fault([&json!({"type": "lose_response", "count": 1})]);
         let refused_retry = create_fault([&json!({"type": "lose_response", "count": 1, "status": 503})]);
-        assert!(Schedule::new(0, [refusal.clone(), loss]).is_mild());
-        assert!(Schedule::new(0, [refused_retry.clone()]).is_mild());
-        assert!(!Schedule::new(0, [refusal, refused_retry]).is_mild());
+        assert!(Schedule::new(0, [refusal.clone(), loss]).is_mild_per_key());
+        assert!(Schedule::new(0, [refused_retry.clone()]).is_mild_per_key());
+        assert!(!Schedule::new(0, [refusal, refused_retry]).is_mild_per_key());
+    }
+
+    #[test]
+    fn fault_on_each_key_counts_once_for_each() {
+        let profile = crate::profile::tests::create_profile();
+        let hold =
+            create_fault([&json!({"type": "hold_write", "kind": "bet", "count": 1, "delay": "300ms"})]);
+        let hold_per_key = FaultFields { per_key: Some(true), ..hold.clone() };
+        assert!(Schedule::new(0, [hold_per_key.clone()]).is_mild(&profile));
+        assert!(!Schedule::new(0, [hold_per_key, hold]).is_mild(&profile));
     }
 
     #[test]
@@ -209,7 +231,7 @@ mod tests {
             (json!({"type": "hold_write", "count": 1, "delay": "1s"}), false),
             (json!({"type": "refuse_write", "count": 1, "retry_after": "1s"}), false),
         ] {
-            assert_eq!(Schedule::new(0, [create_fault([&fields])]).is_mild(), is_mild, "{fields}");
+            assert_eq!(Schedule::new(0, [create_fault([&fields])]).is_mild_per_key(), is_mild, "{fields}");
         }
     }
 }

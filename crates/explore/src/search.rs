@@ -93,7 +93,7 @@ pub async fn run_schedules(
             }
             let Ok(Some(result)) = result else { continue };
             for failure in &result.failures {
-                has_failure |= failure.group != Group::Timeout || !result.is_timeout_explained();
+                has_failure |= !failure.group.may_be_timeout() || !result.is_timeout_explained();
                 if seen_groups.insert(failure.group.clone()) {
                     progress.print_line(format_args!("a run failed: {}", failure.message));
                 }
@@ -114,7 +114,7 @@ pub fn group_failures(results: Vec<RunResult>) -> Vec<FailureGroup> {
     let mut groups = BTreeMap::<_, FailureGroup>::new();
     for result in results {
         for group in BTreeSet::from_iter(result.failures.iter().map(|failure| &failure.group)) {
-            let is_short_timeout = *group == Group::Timeout && !result.schedule.has_long_delay();
+            let is_short_timeout = group.may_be_timeout() && !result.schedule.has_long_delay();
             let fault_type = match &result.schedule.faults[..] {
                 [fault] if is_short_timeout => Some(fault.fault_type.to_string()),
                 _ => None,
@@ -130,7 +130,7 @@ pub fn group_failures(results: Vec<RunResult>) -> Vec<FailureGroup> {
     for ((group, fault_type, _), FailureGroup { results, .. }) in &mut groups {
         results.sort_by_key(|result| result.schedule.rank_complexity());
         // Of the timeouts under long delays, the one that its delay explains least is most likely a hang.
-        if *group == Group::Timeout && fault_type.is_none() {
+        if group.may_be_timeout() && fault_type.is_none() {
             results.sort_by_key(|result| Reverse(result.excess_duration));
         }
     }

@@ -1,31 +1,39 @@
 //! Replays a failure, simplifies its schedule while it still fails, and decides whether the app is at fault.
-
-use std::time::Duration;
+//!
+//! A failure is `reproduced` only after a run alone has had it, and `timeout` only if it certainly is one.
 
 use anyhow::Result;
 use futures::future::join_all;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use wildgate_report::FailureStatus;
-use wildgate_scenario::{FaultFields, TimeSpan};
 
 use crate::ExploreOptions;
 use crate::failure::Group;
-use crate::profile::Profile;
 use crate::progress::Progress;
 use crate::run_result::RunResult;
 use crate::runner::{RunOptions, Runner};
-use crate::schedule::{Schedule, count_failed_attempts};
+use crate::schedule::Schedule;
 use crate::search::{FailureGroup, run_until};
+use crate::simplify::{list_simplifications, list_single_selections};
 
 const CONFIRMATION_COUNT: usize = 3;
 const MAX_ALTERNATIVE_COUNT: usize = 3;
 const FINAL_REPLAY_COUNT: usize = 5;
-/// A long delay is not shortened to less, because it would soon be at the threshold of the app's timeout.
-const MIN_SHORTENED_DELAY: Duration = Duration::from_secs(1);
+/// The runs alone in which a failure that depends on timing may occur.
+const MAX_ALONE_RUN_COUNT: usize = 5;
+
+const POSSIBLE_TIMEOUT_NOTE: &str = "The output does not show whether a timeout was the failure, and the faults would \
+    explain one. Write a JUnit file to {junit}, or set --long-delay below the tests' timeouts.";
+const MANY_KEYS_NOTE: &str = "The fault selects a request on each key, and these delays together may exceed the test's \
+    timeout. Raise that timeout: a test that hangs still fails.";
+const CONCURRENT_RUNS_NOTE: &str =
+    "It failed only beside other runs. If the tests share a port, a file or a database, pass --jobs 1.";
 
 pub struct ShrunkFailure {
     pub status: FailureStatus,
+    /// Why `status` is inconclusive, unless a limit was reached.
+    pub note: Option<&'static str>,
     pub group: Group,
     /// A run of the simplest schedule that has failed.
     pub result: RunResult,
@@ -46,17 +54,14 @@ impl ShrunkFailure {
     fn new(FailureGroup { group, mut results }: FailureGroup) -> Self {
         let (run_count, result) = (results.len(), results.remove(0));
         // The first result is the one that its delay explains least.
-        let is_explained = group == Group::Timeout && result.is_timeout_explained();
+        let is_explained = group.may_be_timeout() && result.is_timeout_explained();
         let explained_results = [&result].into_iter().chain(&results).filter(|_| is_explained);
         let short_schedules =
             Vec::from_iter(explained_results.filter_map(|result| result.schedule.remove_long_faults()));
         results.truncate(MAX_ALTERNATIVE_COUNT);
-        Self {
-            status: if is_explained && short_schedules.is_empty() {
-                FailureStatus::Timeout
-            } else {
-                FailureStatus::default()
-            },
+        let mut failure = Self {
+            status: FailureStatus::default(),
+            note: None,
             short_schedules,
             initial_fault_count: result.schedule.faults.len(),
             group,
@@ -66,13 +71,25 @@ impl ShrunkFailure {
             search_run_count: run_count,
             replay_count: 0,
             failed_replay_count: 0,
+        };
+        if is_explained && failure.short_schedules.is_empty() {
+            failure.set_explained_timeout();
+        }
+        failure
+    }
+
+    /// For a failure that does not count if it is a timeout.
+    fn set_explained_timeout(&mut self) {
+        match self.result.find_failure(&self.group).map(|failure| &failure.group) {
+            Some(Group::Timeout) => self.status = FailureStatus::Timeout,
+            _ => self.note = Some(POSSIBLE_TIMEOUT_NOTE),
         }
     }
 
     /// Whether the scenario of this failure also gives `other`.
     fn explains(&self, other: &Self) -> bool {
         let (faults, other_faults) = (&self.result.schedule.faults, &other.result.schedule.faults);
-        let is_same_cause = other.group != Group::Timeout
+        let is_same_cause = !other.group.may_be_timeout()
             || faults
                 .iter()
                 .map(|fault| fault.fault_type)
@@ -95,7 +112,7 @@ pub async fn shrink_groups(
     let (mut failures, mut pending): (Vec<_>, Vec<_>) = groups
         .into_iter()
         .map(ShrunkFailure::new)
-        .partition(|failure| failure.status == FailureStatus::Timeout);
+        .partition(|failure| failure.status == FailureStatus::Timeout || failure.note.is_some());
     let mut remaining_count = options.max_shrinks;
     while !pending.is_empty()
         && remaining_count > 0
@@ -123,7 +140,7 @@ pub async fn shrink_groups(
         for failure in selected {
             let is_same = |other: &ShrunkFailure| {
                 other.explains(&failure)
-                    && (failure.group == Group::Timeout || other.result.schedule == failure.result.schedule)
+                    && (failure.group.may_be_timeout() || other.result.schedule == failure.result.schedule)
             };
             if !failures.iter().any(is_same) {
                 pending.retain(|other| !failure.explains(other));
@@ -159,7 +176,7 @@ impl Shrinker<'_> {
                 finish_runs!(self.find_failed_runs(self.failure.short_schedules.iter().collect(), false));
             let Some(result) = failed_runs.into_iter().min_by_key(|result| result.schedule.rank_complexity())
             else {
-                self.failure.status = FailureStatus::Timeout;
+                self.failure.set_explained_timeout();
                 return Ok(Some(()));
             };
             self.failure.result = result;
@@ -168,32 +185,74 @@ impl Shrinker<'_> {
         let failure = self.failure.result.find_failure(&self.failure.group);
         let test = failure.into_iter().chain(failures).find_map(|failure| failure.test.clone());
         self.failure.test = test.filter(|_| self.runner.command.can_select_test());
-        finish_runs!(self.replay_schedule(CONFIRMATION_COUNT));
+        match self.failure.group.may_be_timeout() {
+            true => self.shrink_timeout().await,
+            false => self.shrink_other_failure().await,
+        }
+    }
+
+    async fn shrink_timeout(&mut self) -> Result<Option<()>> {
+        finish_runs!(self.confirm_schedule());
+        if self.failure.failed_replay_count > 0 {
+            finish_runs!(self.minimize_schedule());
+        }
+        if self.failure.failed_replay_count > 0 && self.depends_on_key_count() {
+            self.failure.note = Some(MANY_KEYS_NOTE);
+        } else if finish_runs!(self.is_timeout_caused_by_app()) {
+            self.failure.status = FailureStatus::Reproduced;
+        } else {
+            self.failure.set_explained_timeout();
+        }
+        Ok(Some(()))
+    }
+
+    async fn shrink_other_failure(&mut self) -> Result<Option<()>> {
+        // This run is first, because a later one would wait for the replays of all other failures.
+        let is_serial = self.runner.permits.is_serial();
+        if !is_serial && finish_runs!(self.reproduce_alone(1)) {
+            (self.failure.replay_count, self.failure.failed_replay_count) = (1, 1);
+        }
+        finish_runs!(self.confirm_schedule());
+        finish_runs!(self.select_reliable_schedule());
+        if self.failure.failed_replay_count == 0 {
+            self.failure.status = FailureStatus::NotReproduced;
+            return Ok(Some(()));
+        }
+        let is_confirmed = is_serial || self.failure.status == FailureStatus::Reproduced;
+        if !is_confirmed && !finish_runs!(self.reproduce_alone(MAX_ALONE_RUN_COUNT)) {
+            (self.failure.status, self.failure.note) =
+                (FailureStatus::NotReproduced, Some(CONCURRENT_RUNS_NOTE));
+            return Ok(Some(()));
+        }
+        self.failure.status = FailureStatus::Reproduced;
+        self.minimize_schedule().await
+    }
+
+    /// Returns whether one of up to `max_run_count` runs has the failure while no other run shares its resources.
+    async fn reproduce_alone(&mut self, max_run_count: usize) -> Result<Option<bool>> {
+        for _ in 0..max_run_count {
+            if !finish_runs!(self.find_failed_runs(vec![&self.failure.result.schedule], true)).is_empty() {
+                self.failure.status = FailureStatus::Reproduced;
+                return Ok(Some(true));
+            }
+        }
+        Ok(Some(false))
+    }
+
+    /// Replays the whole command if the selected test does not fail by itself.
+    async fn confirm_schedule(&mut self) -> Result<Option<()>> {
+        finish_runs!(self.replay_schedule(CONFIRMATION_COUNT - self.failure.replay_count));
         if self.failure.failed_replay_count == 0 && self.failure.test.take().is_some() {
             self.failure.replay_count = 0;
             finish_runs!(self.replay_schedule(CONFIRMATION_COUNT));
         }
-        let is_timeout = self.failure.group == Group::Timeout;
-        if !is_timeout {
-            finish_runs!(self.select_reliable_schedule());
-            let is_reproduced = self.failure.failed_replay_count > 0;
-            self.failure.status =
-                if is_reproduced { FailureStatus::Reproduced } else { FailureStatus::NotReproduced };
-        }
-        if self.failure.failed_replay_count == 0 {
-            if is_timeout {
-                self.failure.status = FailureStatus::Timeout;
-            }
-            return Ok(Some(()));
-        }
+        Ok(Some(()))
+    }
+
+    async fn minimize_schedule(&mut self) -> Result<Option<()>> {
         let mut tested = Vec::new();
         while finish_runs!(self.simplify_schedule(&mut tested)) {}
-        finish_runs!(self.replay_schedule(FINAL_REPLAY_COUNT - self.failure.replay_count));
-        if is_timeout {
-            let is_defect = finish_runs!(self.is_timeout_caused_by_app());
-            self.failure.status = if is_defect { FailureStatus::Reproduced } else { FailureStatus::Timeout };
-        }
-        Ok(Some(()))
+        self.replay_schedule(FINAL_REPLAY_COUNT - self.failure.replay_count).await
     }
 
     /// The runs of `schedules` that have the failure.
@@ -235,7 +294,12 @@ impl Shrinker<'_> {
     /// Takes the first simpler schedule that fails about as often as the present one. Returns whether there was one.
     async fn simplify_schedule(&mut self, tested: &mut Vec<Schedule>) -> Result<Option<bool>> {
         let is_reliable = self.failure.failed_replay_count == self.failure.replay_count;
-        for mut candidates in list_simplifications(&self.failure.result.schedule, &self.runner.profile) {
+        let (schedule, profile) = (&self.failure.result.schedule, &self.runner.profile);
+        let mut lists = list_simplifications(schedule, profile);
+        if self.failure.group.may_be_timeout() && self.depends_on_key_count() {
+            lists.extend(list_single_selections(schedule, profile));
+        }
+        for mut candidates in lists {
             candidates.retain(|candidate| !tested.contains(candidate));
             tested.extend(candidates.iter().cloned());
             for result in finish_runs!(self.find_failed_runs(candidates.iter().collect(), false)) {
@@ -253,10 +317,17 @@ impl Shrinker<'_> {
         Ok(Some(false))
     }
 
+    /// Whether the faults explain a timeout only if its test has many keys, which is unknown.
+    fn depends_on_key_count(&self) -> bool {
+        let RunResult { schedule, excess_duration, .. } = &self.failure.result;
+        excess_duration.is_zero() && schedule.is_mild_per_key() && !schedule.is_mild(&self.runner.profile)
+    }
+
     /// The machine's load and the faults' own delays must both be ruled out.
     async fn is_timeout_caused_by_app(&self) -> Result<Option<bool>> {
         let schedule = &self.failure.result.schedule;
-        let is_unexplained = |result: &RunResult| schedule.is_mild() || !result.excess_duration.is_zero();
+        let is_unexplained =
+            |result: &RunResult| schedule.is_mild(&self.runner.profile) || !result.excess_duration.is_zero();
         if !is_unexplained(&self.failure.result)
             || schedule.faults.is_empty()
             || self.failure.failed_replay_count + 1 < self.failure.replay_count
@@ -269,49 +340,4 @@ impl Shrinker<'_> {
             matches!(&failed_runs[..], [result] if result.schedule == *schedule && is_unexplained(result)),
         ))
     }
-}
-
-/// Lists of simpler schedules. A list is tried only if none of the earlier ones has a schedule that fails.
-fn list_simplifications(schedule: &Schedule, profile: &Profile) -> Vec<Vec<Schedule>> {
-    let faults = &schedule.faults;
-    let replace_fault = |index: usize, replacement: Option<FaultFields>| {
-        schedule.replace_faults(
-            faults[..index].iter().cloned().chain(replacement).chain(faults[index + 1..].iter().cloned()),
-        )
-    };
-    let single_faults =
-        faults.iter().filter(|_| faults.len() > 2).map(|fault| schedule.replace_faults([fault.clone()]));
-    let removals = (0..faults.len()).map(|index| replace_fault(index, None));
-    let edits = faults.iter().enumerate().flat_map(|(index, fault)| {
-        simplify_fault(fault, profile).into_iter().map(move |simpler| replace_fault(index, Some(simpler)))
-    });
-    match faults.len() {
-        1 => vec![removals.chain(edits).collect()],
-        _ => vec![single_faults.collect(), removals.collect(), edits.collect()],
-    }
-}
-
-fn simplify_fault(fault: &FaultFields, profile: &Profile) -> Vec<FaultFields> {
-    if fault.once_per_kind.is_some() {
-        let can_match = |kind: &&crate::profile::KindProfile| kind.write_count > fault.skip.unwrap_or(0);
-        let kinds =
-            profile.kinds.iter().filter(|(_, kind)| can_match(kind)).map(|(name, _)| Some(name.clone()));
-        return kinds
-            .map(|kind| FaultFields { kind, once_per_kind: None, count: Some(1), ..fault.clone() })
-            .collect();
-    }
-    let shorten_span = |span: Option<TimeSpan>| {
-        span.map(|span| span.to_duration() / 3)
-            .filter(|delay| *delay >= MIN_SHORTENED_DELAY)
-            .map(TimeSpan::from)
-    };
-    let candidates = [
-        fault.count.filter(|count| *count > 1).map(|_| FaultFields { count: Some(1), ..fault.clone() }),
-        fault.skip.filter(|skip| *skip > 0).map(|_| FaultFields { skip: None, ..fault.clone() }),
-        (count_failed_attempts(fault) > 1).then(|| FaultFields { status: None, ..fault.clone() }),
-        shorten_span(fault.delay).map(|delay| FaultFields { delay: Some(delay), ..fault.clone() }),
-        shorten_span(fault.retry_window)
-            .map(|window| FaultFields { retry_window: Some(window), ..fault.clone() }),
-    ];
-    candidates.into_iter().flatten().collect()
 }

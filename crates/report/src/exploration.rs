@@ -19,10 +19,10 @@ pub const FAILURES_FILE_NAME: &str = "failures.json";
 pub enum FailureStatus {
     #[strum(to_string = "reproduced")]
     Reproduced,
-    /// No replay has failed.
+    /// No replay has failed, or none that ran alone.
     #[strum(to_string = "not reproduced")]
     NotReproduced,
-    /// The time limit or `--max-shrinks` was reached first.
+    /// The time limit or `--max-shrinks` was reached first, or the runs do not show whether the app is at fault.
     #[default]
     #[strum(to_string = "undecided")]
     Undecided,
@@ -34,6 +34,9 @@ pub enum FailureStatus {
 #[derive(Clone, Debug, Serialize)]
 pub struct ExploredFailure {
     pub status: FailureStatus,
+    /// Why `status` is inconclusive, and the remedy.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub note: Option<&'static str>,
     pub message: String,
     /// The further failures and findings of the same run.
     pub other_messages: Vec<String>,
@@ -74,6 +77,7 @@ impl fmt::Display for ExploredFailure {
         lines.extend(self.other_messages.iter().take(3).map(|message| format!("also: {message}")));
         lines.extend(self.faults.iter().map(|fault| format!("fault: {fault}")));
         lines.extend(self.faults.is_empty().then(|| "It needs no fault.".to_owned()));
+        lines.extend(self.note.map(String::from));
         lines.push(format!("{} Repeat it with: {}", self.describe_replays(), self.repeat_command));
         formatter.write_str(&escape_forbidden_characters(&lines.join("\n  ")))
     }

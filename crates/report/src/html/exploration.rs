@@ -23,7 +23,7 @@ fn render_failure(failure: &ExploredFailure) -> Markup {
     html! {
         section class={ "panel reason " (verdict) } aria-label=(failure.run_directory) {
             h2 { (failure.message) }
-            p { span class={ "badge " (verdict) } { (failure.status) } " " (failure.describe_replays()) " " (explanation) }
+            p { span class={ "badge " (verdict) } { (failure.status) } " " (failure.describe_replays()) " " (failure.note.unwrap_or(explanation)) }
             (render_list("Faults:", &failure.faults))
             (render_list("The same run also has:", &failure.other_messages))
             (render_list("Failed tests:", &failure.tests))
