@@ -153,6 +153,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [test-suites](test-suites.md): Faults for every test of a suite, within its timeout
 - [second-game](second-game.md): Two more games, written from the docs alone, against `app-hostile`
 - [explore-timeouts](explore-timeouts.md): When the output of a failed run may or may not be a timeout
+- [attribution](attribution.md): Which test has sent a request
 - [established-verdicts](established-verdicts.md): Why a missing result is never a pass
 - [run-exit-code](run-exit-code.md): The exit code of an inconclusive run
 - [report-chart](report-chart.md): One server-side chart for the dashboard and the report

@@ -4,6 +4,8 @@ Found by a model tester. The run also had a stall, so the axis was logarithmic.
 
 **Cause.** That axis starts at 10.
 
-**Open.** No fix has been tried. It should start below the lowest value.
+**Fix.** It starts at 1.
 
-**Test.** `logarithmic_axis_separates_values_below_ten`, an expected failure.
+**Cost.** One more decade on that axis.
+
+**Test.** `logarithmic_axis_separates_values_below_ten`.

@@ -2,9 +2,10 @@
 
 Found by a model tester. It showed in 2 of 3 attempts.
 
-**Cause.** Not established. `list_outage_causes` counts a validator as restarting in two ways.
+**Cause.** By reading, a validator that is being killed can be `running` and not ready, which counted as a restart.
 
-**Open.** No fix has been tried. A validator with a crash in force should not count.
+**Fix.** A validator does not count as restarting while its crash is in force.
 
-**Test.** "a wiped validator is not drawn as restarting while it is down" in `tests/dashboard/known-issues.test.ts`, an expected
-failure.
+**Cost.** None.
+
+**Test.** "a wiped validator is not drawn as restarting while it is down" in `tests/dashboard/regressions.test.ts`, and `validator_does_not_restart_while_its_crash_is_in_force`.

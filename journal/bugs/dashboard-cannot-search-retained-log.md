@@ -4,7 +4,8 @@ Found by a model tester. It showed only "The log cannot be read".
 
 **Cause.** `log-browser.js` starts at position 0.
 
-**Open.** No fix has been tried. It should start at `first_position`.
+**Fix.** A read that gets 410 continues at the problem's `first_position` or `first_height`. Unlike a position from the status, that holds while the floor moves.
 
-**Test.** "a search finds a record after `retain` has removed others" in `tests/dashboard/known-issues.test.ts`, an expected
-failure.
+**Cost.** One more request for each search.
+
+**Test.** "a search finds a record after `retain` has removed others" in `tests/dashboard/regressions.test.ts`.

@@ -4,7 +4,8 @@ Found by a model tester. Gateway 0 was down, and the last gateway trusted a vali
 
 **Cause.** `Sampler::create_request` takes the first ready gateway.
 
-**Open.** No fix has been tried. It should skip that gateway, or mark its answers.
+**Fix.** It skips the trusting gateway, for the timeline's heights too.
 
-**Test.** "the log shows no record from a gateway that trusts a lying validator" in `tests/dashboard/known-issues.test.ts`, an
-expected failure.
+**Cost.** While only that gateway runs, the page says that the log cannot be read.
+
+**Test.** "the log shows no record from a gateway that trusts a lying validator" in `tests/dashboard/regressions.test.ts`.

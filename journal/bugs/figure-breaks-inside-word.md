@@ -4,6 +4,8 @@ Found by a model tester. The window was 1280 px wide.
 
 **Cause.** The panel is narrower than the word.
 
-**Open.** No fix has been tried. It needs a wider minimum.
+**Fix.** A figure is 10 px wider, and does not break inside a word.
 
-**Test.** "the value `unknown` fits on one line" in `tests/dashboard/known-issues.test.ts`, an expected failure.
+**Cost.** None.
+
+**Test.** "the value `unknown` fits on one line" in `tests/dashboard/regressions.test.ts`.

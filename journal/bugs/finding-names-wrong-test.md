@@ -4,6 +4,8 @@ Found by a model tester. The run named an earlier test, and `findings --trace` a
 
 **Cause.** `TestRun::has_request` checks only a test's start, and `Context::find_test` only its end.
 
-**Open.** No fix has been tried. One function should check both.
+**Fix.** Every caller uses [one function](../attribution.md), which checks both bounds.
 
-**Test.** `test_finding_names_no_test_that_ran_at_another_time`, an expected failure.
+**Cost.** A finding has no test if concurrent tests share its key, or if it follows its test's end.
+
+**Test.** `test_finding_names_no_test_that_ran_at_another_time`.

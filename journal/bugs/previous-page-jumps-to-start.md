@@ -4,6 +4,8 @@ Found by a model tester. The search had started beyond the end.
 
 **Cause.** `showPreviousPage` takes an incomplete page for the first one.
 
-**Open.** No fix has been tried. It should limit `from` to the end.
+**Fix.** It limits `from` to the end of the log.
 
-**Test.** "Previous shows the last page from beyond the end" in `tests/dashboard/known-issues.test.ts`, an expected failure.
+**Cost.** One more request.
+
+**Test.** "Previous shows the last page from beyond the end" in `tests/dashboard/regressions.test.ts`.

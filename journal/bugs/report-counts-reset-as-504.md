@@ -2,8 +2,10 @@
 
 Found by a model tester. "Attempts without a receipt" had no `disconnected`.
 
-**Cause.** Not examined.
+**Cause.** The gateway counted the status of the placeholder response that the HTTP server replaces with a reset.
 
-**Open.** No fix has been tried. The count should follow what the client got.
+**Fix.** A response that stands for a reset counts as `disconnected`.
 
-**Test.** "a reset counts as `disconnected`" in `tests/dashboard/known-issues.test.ts`, an expected failure.
+**Cost.** None.
+
+**Test.** "a reset counts as `disconnected`" in `tests/dashboard/regressions.test.ts`.

@@ -4,6 +4,8 @@ Found by a model tester. The write had a wallet's debit before the bet.
 
 **Cause.** `Finding` and `SelectedRequest` keep only the first record's key.
 
-**Open.** No fix has been tried. They should keep all keys.
+**Fix.** The checker passes all keys of the write to [one function](../attribution.md), and a gateway reports the other keys of a selected write.
 
-**Test.** `test_fault_on_the_second_key_of_a_write_belongs_to_its_test`, an expected failure.
+**Cost.** Up to 1 KiB more for each selected request; further keys are not attributed.
+
+**Test.** `test_fault_on_the_second_key_of_a_write_belongs_to_its_test`.

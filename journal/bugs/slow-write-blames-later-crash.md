@@ -4,6 +4,8 @@ Found by a model tester. The leader crashed 1.3 s after the write had ended.
 
 **Cause.** The event is the leader's whole turn, which overlaps the write.
 
-**Open.** No fix has been tried. A fault should be named only if it overlaps the write itself.
+**Fix.** A slow write names a leader's turn with only the faults that overlap the write, and omits an honest leader's turn if none does.
 
-**Test.** "a slow write is not blamed on a crash after its end" in `tests/dashboard/known-issues.test.ts`, an expected failure.
+**Cost.** None.
+
+**Test.** "a slow write is not blamed on a crash after its end" in `tests/dashboard/regressions.test.ts`, and `spike_names_a_crash_of_the_leader_only_if_its_write_was_waiting`.

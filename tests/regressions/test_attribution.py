@@ -25,7 +25,6 @@ def run(start_run):
     return start_run(options=["--report-dir", "report"])
 
 
-@pytest.mark.open_bug("the finding names another test")
 @pytest.mark.parametrize("is_offline", [False, True])
 def test_finding_names_no_test_that_ran_at_another_time(run, tmp_path, is_offline):
     report_test(run, "earlier", time.monotonic())
@@ -43,7 +42,6 @@ def test_finding_names_no_test_that_ran_at_another_time(run, tmp_path, is_offlin
     assert not any(finding.get("test") for finding in findings), "the finding names another test"
 
 
-@pytest.mark.open_bug("the test lacks its fault")
 def test_fault_on_the_second_key_of_a_write_belongs_to_its_test(run):
     start_time = time.monotonic() - 30
     run.lose_receipt([{"kind": "debit", "key": "wallet", "data": 5}, BET])
@@ -51,7 +49,6 @@ def test_fault_on_the_second_key_of_a_write_belongs_to_its_test(run):
     assert any(fault["selected_requests"] for fault in faults), "the test lacks its fault"
 
 
-@pytest.mark.open_bug("the trace lacks the read")
 def test_trace_of_a_test_has_its_reads_by_key_prefix(run, tmp_path):
     start_time = time.monotonic() - 30
     run.save_records()

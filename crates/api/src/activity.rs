@@ -2,7 +2,7 @@
 //!
 //! It is internal to one release. Times are in milliseconds since the gateway process started.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,8 @@ use wildgate_types::{ValidatorIndex, View};
 pub const ACTIVITY_PATH: &str = "/activity";
 /// The length of a fault's `selected_requests`.
 pub const MAX_SELECTED_REQUEST_COUNT: usize = 100;
+/// Of the keys in a [`SelectionEvent`], with the size of their `String`.
+pub const MAX_OTHER_KEY_BYTES: usize = 1_024;
 
 /// An index into the events of one gateway process. Another process answers from its first event.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +52,9 @@ pub struct SelectionEvent {
     pub id: u64,
     pub fault_id: u64,
     pub request: SelectedRequest,
+    /// The distinct keys of the write's other records, within [`MAX_OTHER_KEY_BYTES`].
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub other_keys: BTreeSet<String>,
 }
 
 /// A request that a fault has selected.
@@ -63,7 +68,7 @@ pub struct SelectedRequest {
     /// The position of that record, if this attempt saved it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub position: Option<u64>,
-    /// The name of the test that has reported `key` as its own.
+    /// The name of the test that sent the request, if only one can have.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub test: Option<String>,
 }

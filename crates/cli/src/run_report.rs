@@ -13,7 +13,7 @@ use wildgate_directory::data_dir::{remove_empty_directory, remove_file, replace_
 use wildgate_findings::{FindingList, FindingName};
 use wildgate_report::create_report_directory;
 use wildgate_report::{
-    Check, CheckKind, FailedTest, FailureLevel, Interruption, RunInput, RunReport, Verdict,
+    Check, CheckKind, FailureLevel, Interruption, RunInput, RunReport, TraceExcerpt, Verdict,
 };
 use wildgate_types::Peer;
 
@@ -40,7 +40,7 @@ pub struct FinishedRun<'a> {
     /// The length of the log when the command started.
     pub initial_record_count: u64,
     pub failure_level: FailureLevel,
-    pub failed_tests: Vec<FailedTest>,
+    pub trace_excerpt: TraceExcerpt,
     /// The command has read records of earlier launches. It is determined only if the command has saved none.
     pub has_read_records: bool,
     /// Why the supervisor gave no state after the command.
@@ -209,7 +209,7 @@ pub fn create_report(run: &FinishedRun) -> Result<RunReport> {
             interruption: run.interruption.clone(),
             findings,
             failure_level: run.failure_level,
-            failed_tests: run.failed_tests.clone(),
+            trace_excerpt: run.trace_excerpt.clone(),
             forced_draw_count: draws.map(|draws| draws.forced_count),
             late_draw_count: draws.map(|draws| draws.late_count),
             late_draws: draws.map(|draws| draws.late.clone()).unwrap_or_default(),

@@ -6,7 +6,8 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use wildgate_api::activity::{MAX_SELECTED_REQUEST_COUNT, SelectedRequest, SelectionEvent};
 use wildgate_scenario::fault::{FaultId, FaultRecord};
-use wildgate_types::names::matches_pattern;
+pub use wildgate_trace::TestRun;
+use wildgate_trace::{Attribution, attribute_request};
 
 /// The latest selections, among which a test finds its own.
 const MAX_RECENT_SELECTION_COUNT: usize = 20_000;
@@ -22,7 +23,7 @@ const TEST_OVERHEAD_BYTES: usize = 128;
 pub struct TestResult {
     pub name: String,
     /// The record keys that the test has used. A trailing `*` matches a prefix. Without any, the answer covers all
-    /// requests during the test, and none is named after it.
+    /// requests during the test that are on no other test's keys.
     pub keys: Vec<String>,
     /// The time since the test started. Unlike a start time, it does not depend on the caller's clock.
     pub duration_ms: u64,
@@ -31,31 +32,29 @@ pub struct TestResult {
     pub is_failed: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TestRun {
-    pub name: String,
-    pub keys: Vec<String>,
-    pub start_unix_ms: u64,
-    /// Its runner has been given the `diagnostics`.
-    #[serde(default)]
-    pub is_failed: bool,
+fn count_bytes(test: &TestRun) -> usize {
+    TEST_OVERHEAD_BYTES + test.keys.iter().chain([&test.name]).map(String::len).sum::<usize>()
 }
 
-impl TestRun {
-    /// Whether a request on `key` at `time_unix_ms` is this test's, unless a later test has that key too.
-    pub(crate) fn has_request(&self, key: &str, time_unix_ms: u64) -> bool {
-        self.start_unix_ms <= time_unix_ms && self.keys.iter().any(|pattern| matches_pattern(pattern, key))
-    }
+/// `None` unless `test`, which has just ended, may have sent the request.
+fn attribute_to_test<'a>(
+    tests: &'a VecDeque<TestRun>,
+    test: &TestRun,
+    keys: &[&str],
+    unix_ms: u64,
+) -> Option<Attribution<'a>> {
+    // Another machine's clock may date a request after the end.
+    let time_us = unix_ms.saturating_mul(1_000).min(test.end_us);
+    let is_possible = test.get_times_us().contains(&time_us)
+        && (test.keys.is_empty() || keys.iter().any(|key| test.has_key(key)));
+    is_possible
+        .then(|| attribute_request(tests, keys, time_us, false))
+        .filter(|attribution| attribution.has_test(test))
+}
 
-    /// Like `has_request`, but a test without keys may have sent any request.
-    pub fn may_have_request(&self, key: Option<&str>, time_unix_ms: u64) -> bool {
-        let is_possible = self.keys.is_empty() && self.start_unix_ms <= time_unix_ms;
-        is_possible || key.is_some_and(|key| self.has_request(key, time_unix_ms))
-    }
-
-    fn count_bytes(&self) -> usize {
-        TEST_OVERHEAD_BYTES + self.keys.iter().chain([&self.name]).map(String::len).sum::<usize>()
-    }
+fn attribute_selection<'a>(tests: &'a VecDeque<TestRun>, event: &SelectionEvent) -> Option<Attribution<'a>> {
+    let keys = Vec::from_iter(event.request.key.iter().chain(&event.other_keys).map(String::as_str));
+    attribute_to_test(tests, tests.back()?, &keys, event.request.time_unix_ms)
 }
 
 #[derive(Default)]
@@ -93,34 +92,38 @@ impl AttributionLog {
         }
     }
 
-    /// Names `test` in its requests, and returns the first of them for each fault.
+    /// Names `test` in its requests, and returns the first of them for each fault. Its times are Unix times.
     pub fn add_test(&mut self, test: TestRun) -> BTreeMap<FaultId, Vec<SelectedRequest>> {
-        let is_own = |SelectionEvent { request, .. }: &SelectionEvent| {
-            test.may_have_request(request.key.as_deref(), request.time_unix_ms)
-        };
-        let name = (!test.keys.is_empty()).then_some(&test.name);
-        for event in self.first_selections.values_mut().flatten().filter(|event| is_own(event)) {
-            event.request.test = event.request.test.take().or(name.cloned());
+        while let Some(oldest) =
+            self.tests.pop_front_if(|_| self.test_bytes + count_bytes(&test) > MAX_TEST_BYTES)
+        {
+            self.test_bytes -= count_bytes(&oldest);
         }
-        let mut own_requests = BTreeMap::<_, Vec<_>>::new();
-        for event in self.recent_selections.iter().filter(|event| is_own(event)) {
-            let requests = own_requests.entry(event.fault_id).or_default();
-            if requests.len() < MAX_SELECTED_REQUEST_COUNT {
-                requests.push(SelectedRequest { test: name.cloned(), ..event.request.clone() });
+        // A test without keys may be concurrent with the sender, which has not ended yet.
+        let has_keys = !test.keys.is_empty();
+        let get_name =
+            |attribution: Attribution| attribution.get_name().filter(|_| has_keys).map(String::from);
+        self.test_bytes += count_bytes(&test);
+        self.tests.push_back(test);
+        for event in self.first_selections.values_mut().flatten().filter(|_| has_keys) {
+            if let Some(attribution) = attribute_selection(&self.tests, event) {
+                event.request.test = get_name(attribution);
             }
         }
-        self.test_bytes += test.count_bytes();
-        self.tests.push_back(test);
-        while let Some(oldest) = self.tests.pop_front_if(|_| self.test_bytes > MAX_TEST_BYTES) {
-            self.test_bytes -= oldest.count_bytes();
+        let mut own_requests = BTreeMap::<_, Vec<_>>::new();
+        for event in &self.recent_selections {
+            let Some(attribution) = attribute_selection(&self.tests, event) else { continue };
+            let requests = own_requests.entry(event.fault_id).or_default();
+            if requests.len() < MAX_SELECTED_REQUEST_COUNT {
+                requests.push(SelectedRequest { test: get_name(attribution), ..event.request.clone() });
+            }
         }
         own_requests
     }
 
-    /// The name of the test that sent a request on the record key `key` at `time_unix_ms`.
-    pub fn find_test(&self, key: &str, time_unix_ms: u64) -> Option<&str> {
-        let tests = self.tests.iter().filter(|test| test.has_request(key, time_unix_ms));
-        tests.max_by_key(|test| test.start_unix_ms).map(|test| test.name.as_str())
+    /// Whether `test` may have sent a request on `keys` at `unix_ms`.
+    pub fn may_have_request(&self, test: &TestRun, keys: &[&str], unix_ms: u64) -> bool {
+        attribute_to_test(&self.tests, test, keys, unix_ms).is_some()
     }
 
     pub fn list_tests(&self) -> Vec<TestRun> {
@@ -149,11 +152,18 @@ mod tests {
             id,
             fault_id: 1,
             request: SelectedRequest { time_unix_ms: id, key, position, ..Default::default() },
+            other_keys: BTreeSet::new(),
         }
     }
 
     fn create_test(name: &str, key: &str, start_unix_ms: u64) -> TestRun {
-        TestRun { name: name.into(), keys: vec![key.into()], start_unix_ms, is_failed: false }
+        TestRun {
+            name: name.into(),
+            keys: vec![key.into()],
+            start_us: 1_000 * start_unix_ms,
+            end_us: 9_000_000,
+            is_failed: false,
+        }
     }
 
     #[test]

@@ -33,7 +33,7 @@ pub struct Timeline {
     pub last_commit_ms: u64,
     /// The send time of the oldest write that waits for its answer in a running gateway.
     pub oldest_pending_write_ms: Option<u64>,
-    /// The latest tests that have reported their keys, in order of their end.
+    /// The latest tests that were reported, in order of their end. Their times are Unix times.
     #[serde(default)]
     pub tests: Vec<TestRun>,
 }

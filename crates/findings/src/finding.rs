@@ -155,7 +155,7 @@ pub struct Finding {
     /// The text of the first three records, each cut to 1,000 bytes.
     #[serde(default)]
     pub records: Vec<String>,
-    /// The test that used `key` at that time.
+    /// The test that sent the request, if only one can have.
     pub test: Option<String>,
     /// What the trace does not show about a suspected finding; `None` for a proven one.
     #[serde(default)]

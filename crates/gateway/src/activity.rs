@@ -113,7 +113,7 @@ impl ActivityLog {
     ) -> impl Future<Output = Response> {
         let write = PendingWrite { send_ms: self.get_time_ms(), log: self, status: None };
         *write.log.entries.lock().pending_counts.entry(write.get_slot_ms()).or_default() += 1;
-        answer.inspect(|response| write.finish_write(response.status()))
+        answer.inspect(|response| write.finish_write(response))
     }
 
     fn read_page(&self, cursor: ActivityCursor) -> ActivityPage {
@@ -146,8 +146,8 @@ struct PendingWrite {
 }
 
 impl PendingWrite {
-    fn finish_write(mut self, status: StatusCode) {
-        self.status = Some(status);
+    fn finish_write(mut self, response: &Response) {
+        self.status = (!wildgate_http::is_connection_reset(response)).then(|| response.status());
     }
 
     fn get_slot_ms(&self) -> u64 {

@@ -73,6 +73,11 @@ pub fn create_connection_reset() -> Response {
     (StatusCode::GATEWAY_TIMEOUT, Extension(ConnectionEnd::Reset)).into_response()
 }
 
+/// Whether the client gets a TCP reset instead of `response`.
+pub fn is_connection_reset(response: &Response) -> bool {
+    response.extensions().get::<ConnectionEnd>().is_some()
+}
+
 pub(crate) fn check_reset(response: Response) -> Result<Response, ConnectionEnd> {
     response.extensions().get().copied().map_or(Ok(response), Err)
 }

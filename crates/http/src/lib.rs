@@ -24,7 +24,7 @@ mod waiting_writes;
 pub use arrival::{detect_suspensions, measure_arrival, measure_request_age};
 pub use backlog::LISTEN_BACKLOG;
 pub use budget::{ResponseBudget, StreamBudget};
-pub use connection::create_connection_reset;
+pub use connection::{create_connection_reset, is_connection_reset};
 pub use disconnect::get_probe_interval;
 pub use event_source::{EVENT_STREAM_HEADERS, PROXY_BUFFERING_HEADER};
 pub use guard::{check_bearer_token, require_control_token};

@@ -9,11 +9,12 @@ function keepLargeInteger(_key, value, context) {
     : value;
 }
 
-/** `status` is undefined if no response arrived. */
+/** `status` is undefined if no response arrived. `problem` is the response's body. */
 export class RequestError extends Error {
-  constructor(message, status) {
+  constructor(message, status, problem) {
     super(message);
     this.status = status;
+    this.problem = problem;
   }
 }
 
@@ -35,7 +36,8 @@ export async function requestJson(
   const result = response.headers.get("content-type")?.includes("json")
     ? JSON.parse(text, keepLargeInteger)
     : null;
-  if (!response.ok) throw new RequestError(result?.detail ?? `HTTP ${response.status}`, response.status);
+  if (!response.ok)
+    throw new RequestError(result?.detail ?? `HTTP ${response.status}`, response.status, result);
   return result;
 }
 

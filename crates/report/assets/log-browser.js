@@ -165,7 +165,9 @@ function submitSearch(event) {
 async function showPreviousPage() {
   const current = selection;
   const { name, from, filter, items } = current;
-  const page = await readLastItems(name, 0, from ?? getIndex(items[0]), current).catch(() => items);
+  const page = await readEnd(name, current.signal)
+    .then((end) => readLastItems(name, 0, Math.min(end, from ?? getIndex(items[0])), current))
+    .catch(() => items);
   if (current === selection) showSelection(name, page.length === PAGE_SIZE ? getIndex(page[0]) : 0, filter);
 }
 

@@ -100,7 +100,7 @@ function showDetails(type, index) {
   selection?.controller.abort();
   selection = { type, index, isFinal: false, controller: new AbortController() };
   getElement("details-title").textContent = `${type[0].toUpperCase()}${type.slice(1)} ${index}`;
-  getElement("details-fields").replaceChildren();
+  updateChildren(getElement("details-fields"), [createElement("dt", {}, "Waiting for the gateway…")]);
   if (!dialog.open) dialog.showModal();
   getElement("details-close").focus();
   refreshDetails();

@@ -13,14 +13,23 @@ export function getIndex(item) {
   return Number(item.position ?? item.height);
 }
 
+/** An empty page that continues at the start of the log, if `error` says that `retain` has removed an item. */
+function skipRemovedItems(name, error) {
+  const firstIndex = error.problem?.[name === "heights" ? "first_height" : "first_position"];
+  if (firstIndex == null) throw error;
+  return { [name]: [], next_position: firstIndex };
+}
+
 /**
- * Reads `count` items, or all before `end` or the end of the log; the gateway's pages can be shorter.
+ * Reads `count` retained items, or all before `end` or the end of the log; the gateway's pages can be shorter.
  * `nextFrom` is where a later read continues. It throws once `signal` is aborted.
  */
 export async function readItems(name, from, count, { filter, signal, end = Infinity } = {}) {
   const items = [];
   while (items.length < count && from < end) {
-    const page = await readResource(name, signal, { ...filter, from, limit: count - items.length });
+    const page = await readResource(name, signal, { ...filter, from, limit: count - items.length }).catch(
+      (error) => skipRemovedItems(name, error),
+    );
     const nextFrom = page.next_position ?? (page[name].length > 0 ? getIndex(page[name].at(-1)) + 1 : from);
     items.push(...page[name].filter((item) => getIndex(item) < end));
     if (nextFrom <= from) break;
@@ -30,7 +39,7 @@ export async function readItems(name, from, count, { filter, signal, end = Infin
 }
 
 export async function readItem(name, index, signal) {
-  const [item] = (await readItems(name, index, 1, { signal })).items;
+  const [item] = (await readResource(name, signal, { from: index, limit: 1 }))[name];
   if (!item || getIndex(item) !== index) throw new Error(`the log has no such item at ${index}`);
   return item;
 }

@@ -65,7 +65,9 @@ fn convert_outage(outage: &Outage, now_ms: u64) -> TimelineEvent {
     TimelineEvent { kind, lane: lane.to_owned(), span_ms, class, description: describe_outage(&outage.cause) }
 }
 
-fn convert_turn(IrregularTurn { turn, behaviors, fault_types }: &IrregularTurn) -> TimelineEvent {
+pub(crate) fn convert_turn(
+    IrregularTurn { turn, behaviors, fault_types, .. }: &IrregularTurn,
+) -> TimelineEvent {
     let names: Vec<_> =
         behaviors.iter().map(ToString::to_string).chain(fault_types.iter().cloned()).collect();
     let state = if names.is_empty() { "honest".to_owned() } else { names.join(", ") };

@@ -76,7 +76,14 @@ pub(crate) fn assess_health(state: &NetworkState, timeline: &Timeline, now_ms: u
             (Verdict::Failed, format!("no quorum: {voter_count} of {quorum}{commit_note}"))
         }
         (Some(cause @ OutageCause::GatewayUnavailable { .. }), _) => {
-            (Verdict::Failed, describe_outage(cause))
+            let fault_notes = [
+                ("writes fail or wait:", &total_fault_names),
+                ("some writes are selected by", &partial_fault_names),
+            ];
+            let fault_notes = fault_notes.iter().filter(|(_, names)| !names.is_empty());
+            let fault_notes =
+                String::from_iter(fault_notes.map(|(label, names)| format!("; {label} {names}")));
+            (Verdict::Failed, describe_outage(cause) + &fault_notes)
         }
         _ if !total_fault_names.is_empty() => {
             (Verdict::Failed, format!("writes fail or wait: {total_fault_names}"))

@@ -50,6 +50,20 @@ pub struct IrregularTurn {
     pub behaviors: BTreeSet<Behavior>,
     /// The leader's other faults during the turn.
     pub fault_types: BTreeSet<String>,
+    /// The type and the times of each of those faults.
+    #[serde(skip)]
+    fault_spans_ms: Vec<(String, Range<u64>)>,
+}
+
+impl IrregularTurn {
+    /// The turn with only its faults during `span_ms`. `None` if its leader is honest and has only faults at other times.
+    pub(crate) fn restrict_faults(&self, span_ms: &Range<u64>) -> Option<Self> {
+        let faults =
+            self.fault_spans_ms.iter().filter(|(_, fault_span_ms)| has_overlap(fault_span_ms, span_ms));
+        let fault_types = BTreeSet::from_iter(faults.map(|(fault_type, _)| fault_type.clone()));
+        (!fault_types.is_empty() || self.fault_types.is_empty() || !self.behaviors.is_empty())
+            .then(|| Self { fault_types, ..self.clone() })
+    }
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -131,19 +145,20 @@ fn summarize_unfired(UnfiredFault { fault, reason, is_cancelled, .. }: &UnfiredF
 }
 
 fn classify_turn(turn: LeaderTurn, faults: &[(&FaultRecord, Range<u64>)]) -> Option<IrregularTurn> {
-    let (mut behaviors, mut fault_types) = (BTreeSet::new(), BTreeSet::new());
+    let (mut behaviors, mut fault_spans_ms) = (BTreeSet::new(), Vec::new());
     for (record, span_ms) in faults {
         if has_overlap(span_ms, &(turn.start_ms..turn.end_ms))
             && record.has_target(Role::Validator, turn.leader)
         {
             match record.fault.get_type() {
                 FaultType::Hostile => behaviors.extend(record.fault.list_behaviors()),
-                fault_type => fault_types.extend([fault_type.to_string()]),
+                fault_type => fault_spans_ms.push((fault_type.to_string(), span_ms.clone())),
             }
         }
     }
+    let fault_types = BTreeSet::from_iter(fault_spans_ms.iter().map(|(fault_type, _)| fault_type.clone()));
     let is_irregular = turn.is_timed_out || !behaviors.is_empty() || !fault_types.is_empty();
-    is_irregular.then_some(IrregularTurn { turn, behaviors, fault_types })
+    is_irregular.then_some(IrregularTurn { turn, behaviors, fault_types, fault_spans_ms })
 }
 
 impl RunHistory {

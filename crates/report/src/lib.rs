@@ -26,10 +26,10 @@ pub use dashboard::{create_asset_router, describe_fault_types, render_snapshot};
 pub use exploration::{Exploration, ExploredFailure, FAILURES_FILE_NAME, FailureStatus};
 pub use format::is_forbidden_character;
 pub use gateway_proxy::forward_read;
-pub use request_log::{RequestLog, RequestRow, TracedTest};
+pub use request_log::{RequestLog, RequestRow};
 pub use run_report::{
     Check, CheckKind, FailedTest, FailureLevel, HostileValidator, Interruption, LateDraw, RunInput,
-    RunReport, TRACE_FILE_NAME, Verdict, create_report_directory,
+    RunReport, TRACE_FILE_NAME, TraceExcerpt, Verdict, create_report_directory,
 };
 pub use sampler::Sampler;
 pub use test_diagnostics::describe_test;

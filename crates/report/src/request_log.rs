@@ -2,43 +2,24 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::fmt;
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
+use std::sync::Arc;
 
 use wildgate_findings::escape_controls;
 use wildgate_trace::{
     Delivery, Entry, Event, FaultId, GapCause, Node, Receipt, Request, RequestId, Response,
 };
+use wildgate_trace::{TestRun, attribute_request};
 use wildgate_types::names::matches_pattern;
 
 use crate::format::format_count;
 
-/// Covers the time that the report of a test takes to arrive, by which its start would seem later.
-const TEST_START_MARGIN_US: u64 = 250_000;
 const MAX_SHOWN_RECORD_COUNT: usize = 3;
-
-/// A test that has ended. Without `keys`, it may have sent any request during its time.
-#[derive(Clone, Debug)]
-pub struct TracedTest {
-    pub name: String,
-    pub is_failed: bool,
-    keys: Vec<String>,
-    times_us: RangeInclusive<u64>,
-}
-
-impl TracedTest {
-    pub fn parse_entry(entry: &Entry) -> Option<Self> {
-        let Event::Test { name, keys, duration_ms, is_failed } = entry.event.clone() else { return None };
-        let start_us = entry
-            .time_us
-            .saturating_sub(duration_ms.saturating_mul(1_000).saturating_add(TEST_START_MARGIN_US));
-        Some(Self { name, is_failed, keys, times_us: start_us..=entry.time_us })
-    }
-}
 
 /// A request, or an event of a node.
 #[derive(Clone, Debug)]
 pub struct RequestRow {
-    /// Since the start of the trace.
+    /// Since the log's origin.
     pub time_us: u64,
     pub node: Node,
     pub request: String,
@@ -82,7 +63,10 @@ pub struct RequestLog {
     /// A record key, or a prefix that ends with `*`.
     key: Option<String>,
     /// Without any, every request is selected.
-    tests: Vec<TracedTest>,
+    tests: Vec<TestRun>,
+    /// Those of the whole trace, which may have sent a request instead.
+    all_tests: Arc<[TestRun]>,
+    /// The origin of the rows' times; by default the time of the first entry.
     start_us: Option<u64>,
     faults: HashMap<FaultId, String>,
     requests: HashMap<(Node, RequestId), TrackedRequest>,
@@ -125,8 +109,12 @@ fn describe_gap(cause: GapCause) -> Option<[&'static str; 2]> {
 }
 
 impl RequestLog {
-    pub fn new(key: Option<String>, tests: Vec<TracedTest>) -> Self {
-        Self { key, tests, ..Self::default() }
+    pub fn new(key: Option<String>, tests: Vec<TestRun>, all_tests: Arc<[TestRun]>) -> Self {
+        Self { key, tests, all_tests, ..Self::default() }
+    }
+
+    pub fn with_origin(self, start_us: Option<u64>) -> Self {
+        Self { start_us, ..self }
     }
 
     fn is_selected(&self, request: &Request, time_us: u64) -> bool {
@@ -137,18 +125,21 @@ impl RequestLog {
         let has_position = position.is_some_and(|position| {
             self.positions.range(..=position).next_back().is_some_and(|(_, end)| position < *end)
         });
-        let filter =
-            form_urlencoded::parse(query.as_bytes()).find(|(name, _)| name == "key").map(|(_, value)| value);
-        let has_key = |pattern: &String| {
-            let keys = request
-                .write
-                .iter()
-                .flat_map(|write| &write.records)
-                .filter_map(|record| record.key.as_deref());
-            has_position || keys.chain(filter.as_deref()).any(|key| matches_pattern(pattern, key))
+        let find_parameter = |name: &str| {
+            form_urlencoded::parse(query.as_bytes()).find(|(other, _)| other == name).map(|(_, value)| value)
         };
-        let is_in_test = |test: &TracedTest| {
-            test.times_us.contains(&time_us) && (test.keys.is_empty() || test.keys.iter().any(has_key))
+        let (filter, prefix) = (find_parameter("key"), find_parameter("key_prefix"));
+        let records = request.write.iter().flat_map(|write| &write.records);
+        let keys = records.filter_map(|record| record.key.as_deref());
+        let keys = Vec::from_iter(keys.chain(filter.as_deref().or(prefix.as_deref())));
+        let has_key = |pattern: &String| {
+            has_position
+                || keys.iter().any(|key| matches_pattern(pattern, key))
+                || (filter.is_none() && prefix.as_deref().is_some_and(|prefix| pattern.starts_with(prefix)))
+        };
+        let is_in_test = |test: &TestRun| {
+            test.get_times_us().contains(&time_us)
+                && (has_position || attribute_request(&*self.all_tests, &keys, time_us, true).has_test(test))
         };
         self.key.as_ref().is_none_or(has_key) && (self.tests.is_empty() || self.tests.iter().any(is_in_test))
     }
@@ -166,8 +157,8 @@ impl RequestLog {
     /// Returns false for an entry about a request that is not selected.
     pub fn add_entry(&mut self, entry: &Entry) -> bool {
         self.start_us.get_or_insert(entry.time_us);
-        let is_in_time =
-            self.tests.is_empty() || self.tests.iter().any(|test| test.times_us.contains(&entry.time_us));
+        let is_in_time = self.tests.is_empty()
+            || self.tests.iter().any(|test| test.get_times_us().contains(&entry.time_us));
         let note = match &entry.event {
             Event::Request(request) => {
                 return self.is_selected(request, entry.time_us) && self.start_request(entry, request);

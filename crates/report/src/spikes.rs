@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use wildgate_control::timeline::{Sample, SlowWrite};
 
-use crate::events::{EventKind, TimelineEvent, is_beacon_fault};
+use crate::events::{EventKind, TimelineEvent, convert_turn, is_beacon_fault};
 use crate::history::{FaultSummary, RunHistory, has_overlap};
 
 const MAX_SPIKE_COUNT: usize = 8;
@@ -15,21 +15,24 @@ const MAX_CAUSE_COUNT: usize = 3;
 /// A spike is at least this many times the run's usual latency.
 const MIN_SPIKE_RATIO: f64 = 3.0;
 
-pub(crate) struct Spike<'a> {
+pub(crate) struct Spike {
     pub write: SlowWrite,
     /// The most likely first.
-    pub causes: Vec<&'a str>,
+    pub causes: Vec<String>,
 }
 
 fn get_wait_ms(write: &SlowWrite) -> Range<u64> {
     write.send_ms..write.send_ms + write.latency_ms
 }
 
-/// Ordering never waits on the beacon, so its faults are no cause.
-fn list_causes<'a>(wait_ms: &Range<u64>, events: &'a [TimelineEvent]) -> Vec<&'a TimelineEvent> {
-    let can_delay = |event: &&TimelineEvent| (EventKind::Outage..=EventKind::Fault).contains(&event.kind);
-    let mut causes: Vec<_> =
-        events.iter().filter(can_delay).filter(|event| has_overlap(&event.span_ms, wait_ms)).collect();
+/// Ordering never waits on the beacon, so its faults are no cause. Nor is a leader's fault at another time of its turn.
+fn list_causes(wait_ms: &Range<u64>, history: &RunHistory, events: &[TimelineEvent]) -> Vec<TimelineEvent> {
+    let can_delay = |event: &&TimelineEvent| {
+        matches!(event.kind, EventKind::Outage | EventKind::Restart | EventKind::Fault)
+    };
+    let turns = history.leader_turns.iter().filter_map(|turn| turn.restrict_faults(wait_ms));
+    let causes = events.iter().filter(can_delay).cloned().chain(turns.map(|turn| convert_turn(&turn)));
+    let mut causes = Vec::from_iter(causes.filter(|event| has_overlap(&event.span_ms, wait_ms)));
     let measure_overlap_ms =
         |span_ms: &Range<u64>| span_ms.end.min(wait_ms.end).saturating_sub(span_ms.start.max(wait_ms.start));
     causes.sort_by_key(|event| (event.kind, Reverse(measure_overlap_ms(&event.span_ms))));
@@ -45,7 +48,7 @@ fn has_delayed(fault: &FaultSummary, write: &SlowWrite, samples: &[Sample]) -> b
 }
 
 /// The slowest first. Writes that waited at the same time form one spike.
-pub(crate) fn list_spikes<'a>(history: &'a RunHistory, events: &'a [TimelineEvent]) -> Vec<Spike<'a>> {
+pub(crate) fn list_spikes(history: &RunHistory, events: &[TimelineEvent]) -> Vec<Spike> {
     let samples = &history.samples;
     let mut medians_ms: Vec<_> = samples.iter().filter_map(|sample| sample.latency_p50_ms).collect();
     medians_ms.sort_by(f64::total_cmp);
@@ -60,8 +63,8 @@ pub(crate) fn list_spikes<'a>(history: &'a RunHistory, events: &'a [TimelineEven
         let is_listed = spikes.iter().any(|spike| has_overlap(&get_wait_ms(&spike.write), &wait_ms));
         if !is_listed && spikes.len() < MAX_SPIKE_COUNT {
             let request_faults = history.faults.iter().filter(|fault| has_delayed(fault, &write, samples));
-            let causes = (request_faults.map(|fault| fault.description.as_str()))
-                .chain(list_causes(&wait_ms, events).into_iter().map(|event| event.description.as_str()));
+            let causes = (request_faults.map(|fault| fault.description.clone()))
+                .chain(list_causes(&wait_ms, history, events).into_iter().map(|event| event.description));
             spikes.push(Spike { write, causes: causes.take(MAX_CAUSE_COUNT).collect() });
         }
     }
@@ -74,7 +77,7 @@ mod tests {
 
     use wildgate_control::timeline::LeaderTurn;
     use wildgate_directives::{LossMode, RequestAction};
-    use wildgate_scenario::Effect;
+    use wildgate_scenario::{Disk, Effect};
     use wildgate_types::Behavior;
 
     use super::*;
@@ -108,8 +111,23 @@ mod tests {
         );
         assert_eq!(
             spikes,
-            [(1_500, vec!["validator 5 (stall_leader) was deposed in view 0.0"]), (400, vec![])]
+            [(1_500, vec!["validator 5 (stall_leader) was deposed in view 0.0".to_owned()]), (400, vec![])]
         );
+    }
+
+    #[test]
+    fn spike_names_a_crash_of_the_leader_only_if_its_write_was_waiting() {
+        for (crash_ms, expected_count) in [(2_000, 1), (5_300, 0)] {
+            let mut timeline = create_timeline(9);
+            timeline.samples[0].latency_p50_ms = Some(60.0);
+            timeline.samples[1].slowest_write = Some(SlowWrite { latency_ms: 3_000, send_ms: 1_000 });
+            timeline.faults = vec![create_fault(Effect::Crash { disk: Disk::Keep }, 5..6, crash_ms)];
+            let turn = LeaderTurn { end_ms: 6_000, leader: 5, is_timed_out: true, ..Default::default() };
+            timeline.leader_turns = vec![turn];
+            let history = RunHistory::new(timeline, 0, Default::default());
+            let causes = list_spikes(&history, &list_events(&history, 9_000)).remove(0).causes;
+            assert_eq!(causes.iter().filter(|cause| cause.contains("deposed")).count(), expected_count);
+        }
     }
 
     #[test]
@@ -132,6 +150,6 @@ mod tests {
         ];
         let history = RunHistory::new(timeline, 0, Default::default());
         let events = list_events(&history, 9_000);
-        assert_eq!(list_spikes(&history, &events)[0].causes, [&history.faults[4].description]);
+        assert_eq!(list_spikes(&history, &events)[0].causes, [history.faults[4].description.clone()]);
     }
 }

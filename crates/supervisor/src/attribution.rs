@@ -20,8 +20,6 @@ use crate::control::SupervisorExtractor;
 
 /// After this time, the answer lacks the last second's requests of a gateway that has not answered.
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
-/// Covers the time that the report of a test takes to arrive, by which its start would seem later.
-const START_MARGIN_MS: u64 = 250;
 
 impl Supervisor {
     pub(crate) fn add_selected_requests(&self, mut records: Vec<FaultRecord>) -> Vec<FaultRecord> {
@@ -40,6 +38,21 @@ impl Supervisor {
         }
     }
 
+    fn may_have_finding(&self, test: &TestRun, finding: &Finding) -> bool {
+        let writes = finding.requests.iter().filter_map(|entry| match &entry.event {
+            Event::Request(request) => request.write.as_ref(),
+            _ => None,
+        });
+        let record_keys = writes.flat_map(|write| &write.records).filter_map(|record| record.key.as_deref());
+        let keys = Vec::from_iter(finding.key.as_deref().into_iter().chain(record_keys));
+        let unix_ms = finding.time_unix_ms.unwrap_or(u64::MAX);
+        // `requests` has only the first records of a write, whereas the checker has named the test from all.
+        (finding.test.as_ref() == Some(&test.name) && unix_ms >= test.start_us / 1_000)
+            || self.sampler.get().is_some_and(|sampler| {
+                sampler.access_attribution(|log| log.may_have_request(test, &keys, unix_ms))
+            })
+    }
+
     async fn list_test_findings(&self, test: &TestRun) -> Vec<Finding> {
         let keys = test.keys.iter().map(|key| Some(key.as_str())).chain(test.keys.is_empty().then_some(None));
         let lists = self.wait_for_findings(&Vec::from_iter(keys), false).await;
@@ -47,9 +60,7 @@ impl Supervisor {
         for finding in
             lists.into_iter().flat_map(|list| list.findings.into_iter().chain(list.suspected_findings))
         {
-            let is_own =
-                test.may_have_request(finding.key.as_deref(), finding.time_unix_ms.unwrap_or(u64::MAX));
-            if is_own && !findings.contains(&finding) {
+            if self.may_have_finding(test, &finding) && !findings.contains(&finding) {
                 findings.push(finding);
             }
         }
@@ -70,9 +81,9 @@ pub(crate) async fn report_test(
 ) -> Result<Json<Value>, Problem> {
     let Json(TestResult { name, keys, duration_ms, is_failed }) = Json::from_bytes(&body)
         .map_err(|rejection| Problem::new(StatusCode::BAD_REQUEST, rejection.body_text()))?;
-    let start_unix_ms = get_unix_time_ms().saturating_sub(duration_ms.saturating_add(START_MARGIN_MS));
-    supervisor.record_event(Event::Test { name: name.clone(), keys: keys.clone(), duration_ms, is_failed });
-    let test = TestRun { name, keys, start_unix_ms, is_failed };
+    let event = Event::Test { name, keys, duration_ms, is_failed };
+    let test = TestRun::parse_event(&event, get_unix_time_ms() * 1_000).expect("the event is a test");
+    supervisor.record_event(event);
     supervisor.poll_selections().await;
     let mut own_requests = supervisor.get_sampler()?.access_attribution(|log| log.add_test(test.clone()));
     let select_record = |record: &FaultRecord| {
@@ -94,9 +105,10 @@ fn is_relevant(record: &FaultRecord, test: &TestRun) -> bool {
     let is_for_test = match &record.fault.effect {
         Effect::Request { filter, .. } => {
             !record.is_from_scenario
-                && filter.key.as_ref().is_none_or(|key| test.may_have_request(Some(key), u64::MAX))
+                && filter.key.as_ref().is_none_or(|key| test.keys.is_empty() || test.has_key(key))
         }
         _ => true,
     };
-    is_for_test && record.end_unix_ms.is_none_or(|end_unix_ms| end_unix_ms >= test.start_unix_ms)
+    is_for_test
+        && record.end_unix_ms.is_none_or(|end_unix_ms| end_unix_ms >= test.get_times_us().start() / 1_000)
 }

@@ -43,16 +43,7 @@ impl Supervisor {
 
     /// Also returns whether a further finding may follow soon.
     fn list_findings(&self, key: Option<&str>, is_final: bool) -> (FindingList, bool) {
-        let (mut list, has_undecided) = self.trace.collected.lock().list_findings(key, is_final);
-        if let Some(sampler) = self.sampler.get() {
-            for finding in list.list_all_mut() {
-                let request = finding.key.as_deref().zip(finding.time_unix_ms);
-                finding.test = request.and_then(|(key, unix_ms)| {
-                    sampler.access_attribution(|log| log.find_test(key, unix_ms).map(str::to_owned))
-                });
-            }
-        }
-        (list, has_undecided)
+        self.trace.collected.lock().list_findings(key, is_final)
     }
 
     /// The findings on each of `keys`, once none is undecided or `DECISION_TIMEOUT` has passed. Without a collection, they

@@ -5,12 +5,14 @@
 //!
 #![doc = include_str!("../README.md")]
 
+mod attribution;
 mod encoding;
 mod entry;
 mod user_agent;
 
 pub use smol_str::SmolStr;
 
+pub use crate::attribution::{Attribution, TestRun, attribute_request};
 pub use crate::encoding::{TraceError, copy_entry, decode_entries, peek_entry, read_json_lines};
 pub use crate::entry::*;
 pub use crate::user_agent::{INTERNAL_USER_AGENT, SDK_USER_AGENT, is_app_request, is_sdk_request};

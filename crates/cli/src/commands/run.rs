@@ -161,14 +161,15 @@ async fn run_and_audit(
         recreate_report_directory(directory).map_err(|error| report_check = Some(check_report(&error))).ok()
     });
     let control = Some(network.get_control()).filter(|_| !snapshot.is_stopped);
-    let mut failed_tests = Vec::new();
+    let mut trace_excerpt = Default::default();
     if let Some((control, directory)) = control.zip(report_directory) {
-        let write_file = write_trace_file(control, directory, command_exit_code != 0);
+        let write_file =
+            write_trace_file(control, directory, command_exit_code != 0, snapshot.timeline.ready_unix_ms);
         let result = tokio::select! {
             result = write_file => result,
             () = wait_for_interruption(signals, &mut stop_signal) => Err(anyhow!("a signal interrupted the run before trace.jsonl was complete")),
         };
-        failed_tests = result.map_err(|error| report_check = Some(check_report(&error))).unwrap_or_default();
+        trace_excerpt = result.map_err(|error| report_check = Some(check_report(&error))).unwrap_or_default();
     }
     let is_read_only = initial_record_count > 0
         && audit.as_ref().is_ok_and(|audit| audit.record_count <= initial_record_count);
@@ -194,7 +195,7 @@ async fn run_and_audit(
                 Some(FindingLevel::Proven) => FailureLevel::Proven,
                 Some(FindingLevel::Suspected) => FailureLevel::Suspected,
             },
-            failed_tests,
+            trace_excerpt,
             has_read_records,
             supervisor_error,
             state: &snapshot.state,

@@ -5,8 +5,8 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use wildgate_report::{RequestLog, RequestRow, TracedTest};
-use wildgate_trace::read_json_lines;
+use wildgate_report::{RequestLog, RequestRow};
+use wildgate_trace::{TestRun, read_json_lines};
 use wildgate_types::counts::format_count;
 
 use crate::arguments::TargetArguments;
@@ -35,14 +35,12 @@ pub struct Arguments {
     output: OutputArguments,
 }
 
-fn select_tests(lines: &[u8], name: &str) -> Result<Vec<TracedTest>> {
-    let mut tests = list_tests(lines)?;
-    let test_count = tests.len() as u64;
-    tests.retain(|test| test.name.contains(name));
+fn select_tests(all_tests: &[TestRun], name: &str) -> Result<Vec<TestRun>> {
+    let tests = Vec::from_iter(all_tests.iter().filter(|test| test.name.contains(name)).cloned());
     ensure!(
         !tests.is_empty(),
         "no test's name contains {name:?}; the trace has {}",
-        format_count(test_count, "test")
+        format_count(all_tests.len() as u64, "test")
     );
     Ok(tests)
 }
@@ -67,8 +65,9 @@ pub async fn run_trace(
     Arguments { key, test, follow, trace, target, output }: Arguments,
 ) -> Result<ExitCode> {
     let create_log = |lines: &[u8]| {
-        let tests = test.as_deref().map(|name| select_tests(lines, name)).transpose()?;
-        let mut log = RequestLog::new(key.clone(), tests.unwrap_or_default());
+        let all_tests = if test.is_some() { list_tests(lines)? } else { Vec::new() };
+        let tests = test.as_deref().map(|name| select_tests(&all_tests, name)).transpose()?;
+        let mut log = RequestLog::new(key.clone(), tests.unwrap_or_default(), all_tests.into());
         add_lines(&mut log, lines, output).map(|()| log)
     };
     let print_log = |log: RequestLog| {

@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use wildgate_trace::{Event, FaultEffect, FaultId, GapCause, Node};
-use wildgate_types::names::matches_pattern;
+use wildgate_trace::{Event, FaultEffect, FaultId, GapCause, Node, TestRun, attribute_request};
 
 use super::SECOND_US;
 use super::exchange::{Bounds, Exchange};
@@ -34,12 +33,6 @@ struct Fault {
     times_us: Range<u64>,
 }
 
-struct Test {
-    name: String,
-    keys: Vec<String>,
-    end_us: u64,
-}
-
 pub(super) struct Context {
     pub settings: FindingSettings,
     pub fault_limit: u16,
@@ -50,7 +43,7 @@ pub(super) struct Context {
     /// The earliest start of a gateway's pause that has not ended.
     pub pause_start_us: Option<u64>,
     faults: BTreeMap<FaultId, Fault>,
-    tests: Vec<Test>,
+    tests: Vec<TestRun>,
     /// The times of each `Clock` entry that changes the offset between the two clocks.
     clock_readings: Vec<(u64, u64)>,
 }
@@ -92,7 +85,7 @@ impl Context {
             Event::FaultEnd { fault } => {
                 _ = self.faults.entry(fault).and_modify(|fault| fault.times_us.end = time_us)
             }
-            Event::Test { name, keys, .. } => self.tests.push(Test { name, keys, end_us: time_us }),
+            Event::Test { .. } => self.tests.extend(TestRun::parse_event(&event, time_us)),
             Event::AppExit => _ = self.exit_us.get_or_insert(time_us),
             _ => {}
         }
@@ -212,11 +205,8 @@ impl Context {
         Some(unix_ms.saturating_add_signed(time_us.wrapping_sub(*reading_us).cast_signed() / 1_000))
     }
 
-    /// The first test with `key` that ended after `time_us`.
-    pub fn find_test(&self, key: &str, time_us: u64) -> Option<String> {
-        let has_request = |test: &&Test| {
-            time_us <= test.end_us && test.keys.iter().any(|pattern| matches_pattern(pattern, key))
-        };
-        self.tests.iter().find(has_request).map(|test| test.name.clone())
+    /// The test that sent a request on `keys` at `time_us`. All tests are known once the app has exited.
+    pub fn find_test(&self, keys: &[&str], time_us: u64) -> Option<String> {
+        attribute_request(&self.tests, keys, time_us, self.exit_us.is_some()).get_name().map(Into::into)
     }
 }

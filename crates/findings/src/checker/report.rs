@@ -99,6 +99,7 @@ impl<T: fmt::Display> Description<'_, T> {
         let (exchange, record) = self.subject;
         let key = record.map_or(exchange.target.get_key(), |record| &record.key).as_deref();
         let kind = record.map(|record| &record.kind).or(exchange.target.kind.as_ref());
+        let keys = Vec::from_iter(key.into_iter().chain(exchange.list_keys()));
         self.records.sort_by_key(|(location, _)| *location);
         let texts = self.records.iter().filter_map(|(location, record)| {
             let text = record.text.as_ref()?;
@@ -118,7 +119,7 @@ impl<T: fmt::Display> Description<'_, T> {
             idempotency_key: exchange.get_idempotency_key().map(Into::into),
             time_unix_ms: context.convert_time(exchange.arrival.latest_us),
             records: texts.take(MAX_RECORD_COUNT).collect(),
-            test: key.and_then(|key| context.find_test(key, exchange.arrival.latest_us)),
+            test: context.find_test(&keys, exchange.arrival.latest_us),
             requests,
             ..Finding::new(self.name, self.positions, self.event)
         }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use wildgate_api::Receipt;
-use wildgate_api::activity::{MAX_SELECTED_REQUEST_COUNT, SelectedRequest, SelectionEvent};
+use wildgate_api::activity::{
+    MAX_OTHER_KEY_BYTES, MAX_SELECTED_REQUEST_COUNT, SelectedRequest, SelectionEvent,
+};
 use wildgate_directives::shared_counters::SharedCounters;
 use wildgate_directives::{FaultId, NodeFaults, RequestAction, RequestFault, RequestLimit};
 use wildgate_node::node_process::counter_file::{CounterFile, Counters};
@@ -67,6 +69,7 @@ pub(super) struct Selection {
     is_confirmed: bool,
     record_index: usize,
     request: SelectedRequest,
+    other_keys: BTreeSet<String>,
     report_id: Option<u64>,
 }
 
@@ -184,6 +187,7 @@ impl RequestSelector {
                 idempotency_key: request.idempotency_key.map(str::to_owned),
                 ..SelectedRequest::default()
             },
+            other_keys: list_other_keys(request, first),
             report_id: None,
         })
     }
@@ -224,6 +228,21 @@ pub(super) fn is_match(fault: &RequestFault, request: &RequestSummary, labels: &
             labels.key.as_deref(),
             request.client.as_deref(),
         )
+}
+
+fn list_other_keys(request: &RequestSummary, selected: &Labels) -> BTreeSet<String> {
+    let (mut keys, mut byte_count) = (BTreeSet::new(), 0);
+    let others = request.labels.iter().filter(|labels| labels.key != selected.key);
+    for key in others.filter_map(|labels| labels.key.as_ref()) {
+        if !keys.contains(key) {
+            byte_count += size_of::<String>() + key.len();
+            if byte_count > MAX_OTHER_KEY_BYTES {
+                break;
+            }
+            keys.insert(key.clone());
+        }
+    }
+    keys
 }
 
 /// The id of the counter of the requests that `skip` has left out.
@@ -277,7 +296,12 @@ impl Selection {
 
     fn report_request(&self) {
         if let Some(id) = self.report_id {
-            let event = SelectionEvent { id, fault_id: self.fault_id, request: self.request.clone() };
+            let event = SelectionEvent {
+                id,
+                fault_id: self.fault_id,
+                request: self.request.clone(),
+                other_keys: self.other_keys.clone(),
+            };
             self.selector.activity.record_selection(event);
         }
     }

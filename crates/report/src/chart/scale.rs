@@ -34,7 +34,7 @@ pub(super) enum ValueAxis {
     Linear {
         maximum: f64,
     },
-    /// From 10 to 10 to the power of `max_exponent`.
+    /// From 1 to 10 to the power of `max_exponent`.
     Logarithmic {
         max_exponent: i32,
     },
@@ -52,7 +52,7 @@ impl ValueAxis {
     pub fn compute_y(self, value: f64) -> f64 {
         to_percent(match self {
             Self::Linear { maximum } => 1.0 - value / maximum,
-            Self::Logarithmic { max_exponent } => 1.0 - (value.log10() - 1.0) / f64::from(max_exponent - 1),
+            Self::Logarithmic { max_exponent } => 1.0 - value.log10() / f64::from(max_exponent),
         })
     }
 
@@ -60,7 +60,7 @@ impl ValueAxis {
         let values = match self {
             Self::Linear { maximum } => vec![0.0, maximum / 2.0, maximum],
             Self::Logarithmic { max_exponent } => {
-                (1..=max_exponent).map(|power| 10_f64.powi(power)).collect()
+                (0..=max_exponent).map(|power| 10_f64.powi(power)).collect()
             }
         };
         let format_value =
@@ -78,7 +78,6 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "both values have one y")]
     fn logarithmic_axis_separates_values_below_ten() {
         let axis = ValueAxis::new(3_000.0, 2_000.0);
         assert!(axis.compute_y(6.0) > axis.compute_y(10.0), "both values have one y");

@@ -29,13 +29,13 @@ fn render_omission(listed_count: usize, total_count: u64) -> Markup {
     html! { @if (listed_count as u64) < total_count { p.note { "These are the first " (listed_count) " of " (total_count) "." } } }
 }
 
-fn describe_requests(finding: &Finding) -> String {
-    let mut log = RequestLog::default();
+fn describe_requests(finding: &Finding, ready_us: Option<u64>) -> String {
+    let mut log = RequestLog::default().with_origin(ready_us);
     finding.requests.iter().for_each(|entry| _ = log.add_entry(entry));
     log.into_rows().into_iter().map(|row| RequestRow { records: Vec::new(), ..row }.to_string()).collect()
 }
 
-fn render_finding(finding: &Finding) -> [Markup; 5] {
+fn render_finding(finding: &Finding, ready_us: Option<u64>) -> [Markup; 5] {
     [
         render_optional(finding.test.as_ref()),
         render_optional(finding.key.as_ref()),
@@ -44,7 +44,7 @@ fn render_finding(finding: &Finding) -> [Markup; 5] {
             @if let Some(fact) = &finding.open_fact { p { "The trace does not show " (fact) "." } }
             @if let Some(key) = &finding.idempotency_key { p.muted { "Idempotency-Key: " (key) } }
             @for record in &finding.records { pre { (record) } }
-            @if !finding.requests.is_empty() { details { summary { "Requests" } pre { (describe_requests(finding)) } } }
+            @if !finding.requests.is_empty() { details { summary { "Requests" } pre { (describe_requests(finding, ready_us)) } } }
         },
         render_text(format_positions(&finding.positions)),
         render_text(finding.fault.as_deref().unwrap_or("no fault")),
@@ -61,7 +61,7 @@ pub(super) fn render_findings(report: &RunReport) -> Markup {
                     details open[!is_suspected && count <= MAX_EXPANDED_FINDING_COUNT] {
                         @let noun = if is_suspected { "suspected finding" } else { "finding" };
                         summary { span.badge.warning[!is_suspected] { (name) } " " (format_count(count, noun)) ". " (name.describe_fix()) }
-                        (render_rows(["Test", "Key", "Detail", "Positions", "Provoked by"], findings.iter().copied().map(render_finding)))
+                        (render_rows(["Test", "Key", "Detail", "Positions", "Provoked by"], findings.iter().map(|finding| render_finding(finding, report.trace_excerpt.ready_us))))
                         (render_omission(findings.len(), count))
                     }
                 }
@@ -82,11 +82,11 @@ fn render_request(row: &RequestRow) -> [Markup; 4] {
 pub(super) fn render_failed_tests(report: &RunReport) -> Markup {
     const HEADING: &str = "Requests of failed tests";
     html! {
-        @if !report.failed_tests.is_empty() {
+        @if !report.trace_excerpt.failed_tests.is_empty() {
             section.panel aria-label=(HEADING) {
                 h2 { (HEADING) }
                 p.note { "The command " code { "wildgate trace --trace " (TRACE_FILE_NAME) " --test NAME" } " prints those of any test." }
-                @for test in &report.failed_tests {
+                @for test in &report.trace_excerpt.failed_tests {
                     @let rows = &test.rows[..test.rows.len().min(MAX_SHOWN_REQUEST_COUNT)];
                     details {
                         summary { (test.name) ": " (format_count(test.rows.len() as u64, "request")) }

@@ -53,6 +53,15 @@ pub struct FailedTest {
     pub rows: Vec<RequestRow>,
 }
 
+/// What the report takes from the trace.
+#[derive(Clone, Debug, Default)]
+pub struct TraceExcerpt {
+    /// The trace's time at which the network became ready, from which all times of the report count.
+    pub ready_us: Option<u64>,
+    /// The first ones.
+    pub failed_tests: Vec<FailedTest>,
+}
+
 #[derive(Clone, Debug, Serialize)]
 pub struct HostileValidator {
     pub index: u16,
@@ -71,7 +80,7 @@ pub struct RunInput {
     pub checks: Vec<Check>,
     pub findings: FindingList,
     pub failure_level: FailureLevel,
-    pub failed_tests: Vec<FailedTest>,
+    pub trace_excerpt: TraceExcerpt,
     /// The length of the audited log, with the records of earlier launches; 0 if it is unknown.
     pub log_record_count: u64,
     /// Both counts are `None` without an audit.
@@ -101,7 +110,7 @@ pub struct RunReport {
     #[serde(skip)]
     pub(crate) failure_level: FailureLevel,
     #[serde(skip)]
-    pub(crate) failed_tests: Vec<FailedTest>,
+    pub(crate) trace_excerpt: TraceExcerpt,
     /// Whether a test runner has shown a failed test's faults.
     #[serde(skip)]
     pub has_test_diagnostics: bool,
@@ -169,7 +178,7 @@ impl RunReport {
             checks,
             findings: input.findings,
             failure_level: input.failure_level,
-            failed_tests: input.failed_tests,
+            trace_excerpt: input.trace_excerpt,
             has_test_diagnostics,
             hostile_validators: state.validators.iter().filter_map(summarize_hostility).collect(),
             forced_draw_count: input.forced_draw_count,

@@ -39,6 +39,8 @@ struct Observations {
     attribution: AttributionLog,
     /// The index and the URL of each running gateway, with the ready ones first.
     gateways: Vec<(u16, String)>,
+    /// The gateway that serves the answers of `trusted_validator` without verifying them.
+    trusting_index: Option<u16>,
     committed_height: Height,
     last_commit_ms: u64,
 }
@@ -71,6 +73,11 @@ impl Sampler {
             outages: Vec::new(),
             attribution: AttributionLog::default(),
             gateways: Vec::new(),
+            trusting_index: state
+                .scenario
+                .trusted_validator
+                .and(state.gateways.last())
+                .map(|node| node.index),
             committed_height: state.committed_height,
             last_commit_ms: 0,
         };
@@ -158,10 +165,14 @@ impl Sampler {
         tokio::join!(activities, self.read_heights(previous_end_ms));
     }
 
-    /// A request to the first gateway that is ready, or else running.
+    /// A request to the first verifying gateway that is ready, or else running.
     pub(crate) fn create_request(&self, path: &str) -> Option<reqwest::RequestBuilder> {
         let observations = self.0.observations.lock();
-        observations.gateways.first().map(|(_, url)| self.0.client.get(format!("{url}{path}")))
+        observations
+            .gateways
+            .iter()
+            .find(|(index, _)| Some(*index) != observations.trusting_index)
+            .map(|(_, url)| self.0.client.get(format!("{url}{path}")))
     }
 
     async fn read_activity(&self, index: u16, url: &str) -> Option<()> {

@@ -57,9 +57,10 @@ pub(crate) fn list_outage_causes(state: &NetworkState) -> Vec<OutageCause> {
         select_indexes(nodes, is_lost).map(|indexes| OutageCause::NodeLost { role, indexes })
     };
     // A restart can take less than the time between two observations, so it counts from the end of its fault.
+    // While the fault lasts, a validator that is being killed or wiped is not restarting.
     let is_start_due = |validator: &NodeState| {
         let mut crashes = state.faults.iter().filter(|record| record.fault.get_type() == FaultType::Crash);
-        validator.process == ProcessState::Crashed
+        (validator.process == ProcessState::Crashed || is_restarting(validator))
             && !crashes.any(|record| record.targets.contains(&validator.index))
     };
     let causes = [
@@ -69,8 +70,7 @@ pub(crate) fn list_outage_causes(state: &NetworkState) -> Vec<OutageCause> {
         find_lost(Role::Gateway, &state.gateways),
         find_lost(Role::Validator, &state.validators),
         find_lost(Role::Operator, &state.operators),
-        select_indexes(&state.validators, |validator| is_restarting(validator) || is_start_due(validator))
-            .map(|indexes| OutageCause::Restart { indexes }),
+        select_indexes(&state.validators, is_start_due).map(|indexes| OutageCause::Restart { indexes }),
     ];
     causes.into_iter().flatten().collect()
 }
@@ -135,6 +135,14 @@ mod tests {
         state.faults.push(create_fault(Effect::Crash { disk: Disk::Keep }, 0..1, 0));
         state.validators[..2].iter_mut().for_each(|validator| validator.process = ProcessState::Crashed);
         assert_eq!(list_outage_causes(&state), [OutageCause::Restart { indexes: [1].into() }]);
+    }
+
+    #[test]
+    fn validator_does_not_restart_while_its_crash_is_in_force() {
+        let mut state = create_state(7);
+        state.faults.push(create_fault(Effect::Crash { disk: Disk::Wipe }, 0..1, 0));
+        state.validators[0].report.is_ready = false;
+        assert_eq!(list_outage_causes(&state), []);
     }
 
     #[test]

@@ -125,7 +125,7 @@ def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
     if outcome.excinfo or not active_key_sets:
         return
     report = outcome.get_result()
-    if not (report.failed or (report.when == "call" and active_key_sets[-1].keys)):
+    if not (report.failed or report.when == "call"):
         return
     networks: list[Network | None] = [*list_fixture_networks(item)]
     for network in networks or ([None] if is_inside_run() else []):

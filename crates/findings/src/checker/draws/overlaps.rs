@@ -87,7 +87,7 @@ impl Overlap {
                 key: key.as_deref().map(Into::into),
                 kind: Some(kind.to_string()),
                 time_unix_ms: context.convert_time(*arrival_us),
-                test: key.as_deref().and_then(|key| context.find_test(key, *arrival_us)),
+                test: context.find_test(key.as_deref().as_slice(), *arrival_us),
                 ..Finding::new(name, [*position], event)
             }
         });
