@@ -5,7 +5,9 @@
   skips it. Exported variables carry over to the next block.
 - A `text` block after an `sh` block must occur in that block's output. Whitespace and numbers may differ, and `...`
   stands for any text.
-- The other `python` blocks run as one script, against a new network under `app-suite`.
+- The other `python` blocks run as one script, against a new network under `app-suite`. `recipes/GUIDE.py` imports
+  that script, calls the guide's functions, and has the recipes that the guide gives only in words.
+- The test files of a guide also run under `app-suite`, except the tutorial's, which its own commands run.
 """
 
 import os
@@ -25,6 +27,9 @@ from wildgate import FaultType, FindingName
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 GUIDES = sorted(page for page in REPOSITORY.glob("docs/guides/*.md") if "```sh" in page.read_text())
+
+RECIPES = Path(__file__).with_name("recipes")
+RUN_APP_SUITE = "wildgate run --validators 4 --scenario app-suite --fail-on-findings"
 
 
 @dataclass
@@ -104,8 +109,12 @@ def test_examples_do_what_the_guide_says(page: Path, shell: Shell) -> None:
         elif block.language == "python":
             python_blocks.append(block.text)
     if python_blocks:
+        shutil.copy(RECIPES / "plain_http.py", shell.directory)
         (shell.directory / "snippets.py").write_text("\n".join(python_blocks))
-        shell.run_script("wildgate run --validators 4 --scenario app-suite --fail-on-findings -- python snippets.py")
+        shutil.copy(RECIPES / f"{page.stem}.py", shell.directory / "recipes.py")
+        shell.run_script(f"{RUN_APP_SUITE} -- python recipes.py")
+    if page.stem != "tutorial" and any(shell.directory.glob("test_*.py")):
+        shell.run_script(f"{RUN_APP_SUITE} --allow-forced-draws -- pytest")
 
 
 def test_examples_of_the_sdk_reference_run(shell: Shell) -> None:

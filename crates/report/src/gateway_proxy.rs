@@ -48,8 +48,7 @@ pub async fn forward_read(sampler: &Sampler, resource: &str, query: &str) -> Res
         Problem::new(StatusCode::NOT_FOUND, format!("the log has no resource {resource:?}"))
     })?;
     let request = sampler.create_request(&format!("{path}?{query}"));
-    let request =
-        request.ok_or_else(|| Problem::create_unavailable("no gateway that verifies the log is running"))?;
+    let request = request.map_err(Problem::create_unavailable)?;
     let read_body = async {
         let response = request.timeout(READ_TIMEOUT).send().await?;
         reqwest::Result::Ok((response.status(), response.bytes().await?))

@@ -74,7 +74,8 @@ pub fn attribute_request<'a>(
         test.end_us == first_end_us || test.start_us.saturating_add(DURATION_ERROR_US) < first_end_us
     });
     let mut attribution = Attribution(tests);
-    if !is_key_known && !(has_all_tests && attribution.get_name().is_some()) {
+    let has_only_test = has_all_tests && attribution.get_name().is_some();
+    if !is_key_known && !has_only_test {
         attribution.0.retain(|test| test.keys.is_empty());
     }
     attribution

@@ -31,6 +31,7 @@ fn trace_prints_the_requests_of_a_key_or_a_test_with_their_faults() {
     let position = save_record(network, "draw", &create_draw(network, "b", "1"));
     network.get_json(&format!("/v1/draws/{position}"));
     network.get_json("/v1/records?key=b");
+    report_test(network, "suite::test_bet", "a/*", false);
     report_test(network, "suite::test_draw", "b", false);
 
     let text = network.run_successfully(&["trace", "--key", "a/*"]);

@@ -166,13 +166,13 @@ impl Sampler {
     }
 
     /// A request to the first verifying gateway that is ready, or else running.
-    pub(crate) fn create_request(&self, path: &str) -> Option<reqwest::RequestBuilder> {
-        let observations = self.0.observations.lock();
-        observations
-            .gateways
-            .iter()
-            .find(|(index, _)| Some(*index) != observations.trusting_index)
-            .map(|(_, url)| self.0.client.get(format!("{url}{path}")))
+    pub(crate) fn create_request(&self, path: &str) -> Result<reqwest::RequestBuilder, &'static str> {
+        let Observations { gateways, trusting_index, .. } = &*self.0.observations.lock();
+        match gateways.iter().find(|(index, _)| Some(*index) != *trusting_index) {
+            Some((_, url)) => Ok(self.0.client.get(format!("{url}{path}"))),
+            None if gateways.is_empty() => Err("no gateway is running"),
+            None => Err("no gateway that verifies the log is running"),
+        }
     }
 
     async fn read_activity(&self, index: u16, url: &str) -> Option<()> {
@@ -190,7 +190,7 @@ impl Sampler {
 
     async fn read_heights(&self, time_ms: u64) -> Option<()> {
         let query = [("from", self.0.observations.lock().heights.next_height)];
-        let page: HeightPage = read_json(self.create_request("/v1/heights")?, &query).await?;
+        let page: HeightPage = read_json(self.create_request("/v1/heights").ok()?, &query).await?;
         let Observations { heights, series, .. } = &mut *self.0.observations.lock();
         page.heights.iter().for_each(|height| heights.add_height(height, series.find_sample(time_ms)));
         Some(())
