@@ -128,6 +128,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 ## Processes and machines
 
 - [controller](controller.md): One controller with epochs, in place of merged plans
+- [counted-faults](counted-faults.md): Exact counts of request faults that stop no other request
 - [process-supervision](process-supervision.md): How processes start, and why they are certain to stop
 - [idle-network](idle-network.md): The blocks, wake-ups and bytes of a network without load
 - [launch-time](launch-time.md): From launch to the first saved record

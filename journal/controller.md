@@ -113,7 +113,7 @@ The seeded model of the fault limits had gone with the merging of plans. `plan/t
 
 - A minority cannot end a fault that has no `duration`. Two machines with equally many validators both have to run.
 - With as many validators on replaced or unstarted machines as on the others, no machine is admitted until all answer.
-- A count can fall short: a commit whose response is lost uses up a turn, and without a controller a counted fault selects nothing.
+- Without a controller, a counted fault on several gateways selects nothing. [A later entry](counted-faults.md) has replaced the blocking proposals.
 - Each commit sends the whole plan to every machine. A counted fault on several gateways of 1,000 machines is therefore slow.
 
 [A later profile](launch-on-many-machines.md#fault-commands) has the likely cause of the slow commands on 1,000 loopback hosts.

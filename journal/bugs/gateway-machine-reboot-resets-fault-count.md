@@ -1,7 +1,8 @@
-# Open: a reboot of the only gateway's machine resets a fault's count
+# A reboot of the only gateway's machine reset a fault's count
 
 - **Found by** a model tester.
-- **Symptom.** `drop_request` with `count = 4` dropped 7 writes. `skip` restarts too, and an adoption has the same effect.
-- **Cause.** With one target, the counters are in a file in the supervisor's memory, and not in the replicated plan.
-- **Direction.** Replicating them would put [the controller on every such write's path](counted-fault-delays-other-writes.md), so both need one design. Starting from the controller's `request_count` would still miss the last selections. No fix has been attempted.
-- **Test.** `test_gateway_machine_reboot_resets_fault_count` is expected to fail.
+- **Symptom.** `drop_request` with `count = 4` dropped 7 writes. `skip` restarted too, and an adoption had the same effect.
+- **Cause.** With one target, the counters were in a file in the supervisor's memory, and not in the replicated plan.
+- **Fix.** On several machines they are [in the plan](../counted-faults.md), unless the fault counts `per_key`.
+- **Cost.** A selected request waits for a commit of the controller. A skipped one does not, so a reboot forgets the skips of the last commit.
+- **Test.** `test_gateway_machine_reboot_resets_fault_count`.

@@ -15,7 +15,6 @@ from harness.records import BET
 DEFAULT_ORPHAN_TIMEOUT_S = 60
 
 
-@pytest.mark.open_bug("an unselected write waits for the controller")
 def test_counted_fault_delays_other_writes(start_cluster):
     """The pause stands for a controller whose commits are slow, as on hundreds of machines."""
     cluster = start_cluster(4, "gateways = 2", validator_count=4)
@@ -30,7 +29,6 @@ def test_counted_fault_delays_other_writes(start_cluster):
     assert set(statuses) <= {200}, "an unselected write waits for the controller"
 
 
-@pytest.mark.open_bug("the fault exceeds its count")
 def test_gateway_machine_reboot_resets_fault_count(stack, tmp_path):
     fleet = Fleet(stack, tmp_path)
     joins = fleet.join_machines(4)

@@ -24,7 +24,7 @@ pub struct RequestFault {
     pub action: RequestAction,
     /// All gateways together have reached the count. Requests that are already selected stay affected.
     pub is_exhausted: bool,
-    /// Only for a gateway, if the fault targets several and does not count `per_key`.
+    /// Only for a gateway, if the fault does not count `per_key`, and has several targets or the network has several machines.
     pub shared_counters: Option<crate::shared_counters::SharedCounters>,
 }
 

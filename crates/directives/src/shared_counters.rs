@@ -1,4 +1,4 @@
-//! The counters of a request fault that targets several gateways, and how a gateway asks the controller to change them.
+//! The counters of a request fault that the fault plan keeps, and how a gateway asks the controller to change them.
 
 use std::collections::BTreeMap;
 
@@ -9,32 +9,82 @@ use crate::FaultId;
 /// On the control API. It takes a `CounterProposal`, and returns a `CounterResponse`.
 pub const COUNTERS_PATH: &str = "/v1/controller/counters";
 /// Bounds the kinds that one `once_per_kind` fault selects, and with them the size of the plan.
-const MAX_COUNTER_COUNT: usize = 1_000;
+pub const MAX_COUNTER_COUNT: usize = 1_000;
+
+/// By the id of a counter. No count is 0.
+pub type Counts = BTreeMap<u64, u64>;
+
+/// Adds `sign` times each of `differences` to `counts`.
+pub fn add_counts(counts: &mut Counts, differences: &Counts, sign: i64) {
+    for (&id, &difference) in differences {
+        let count = counts.remove(&id).unwrap_or(0).saturating_add_signed(sign * difference as i64);
+        counts.extend((count > 0).then_some((id, count)));
+    }
+}
+
+/// All that one process of a gateway has counted. A proposal replaces it, so one with an unknown result can be corrected.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CounterShare {
+    /// Of the latest proposal.
+    pub sequence: u64,
+    pub counts: Counts,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SharedCounters {
     /// Counts the changes.
     pub version: u64,
-    /// By the id of a counter.
-    pub counts: BTreeMap<u64, u64>,
+    /// They include all `shares`.
+    pub counts: Counts,
+    /// By `CounterProposal::share_id`.
+    #[serde(default)]
+    pub shares: BTreeMap<u64, CounterShare>,
+    /// No other gateway competes for the counts. The plan keeps them only to outlast the gateway's machine.
+    #[serde(default)]
+    pub has_one_target: bool,
 }
 
 impl SharedCounters {
-    pub fn is_within_limit(&self) -> bool {
-        self.counts.len() <= MAX_COUNTER_COUNT
+    /// The counts without those of the share `share_id`.
+    pub fn exclude_share(&self, share_id: u64) -> Counts {
+        let mut counts = self.counts.clone();
+        self.shares.get(&share_id).inspect(|share| add_counts(&mut counts, &share.counts, -1));
+        counts
+    }
+
+    /// Returns `false`, and keeps the counts, if `proposal` would exceed one of its limits or a later one has arrived.
+    pub fn apply_proposal(
+        &mut self,
+        CounterProposal { share_id, share, limits, .. }: CounterProposal,
+    ) -> bool {
+        let mut counts = self.exclude_share(share_id);
+        let present = self.shares.entry(share_id).or_default();
+        if share.sequence <= present.sequence {
+            return false;
+        }
+        (present.sequence, self.version) = (share.sequence, self.version + 1);
+        add_counts(&mut counts, &share.counts, 1);
+        let is_within_limits = limits.iter().all(|(id, limit)| counts.get(id) <= Some(limit));
+        if is_within_limits {
+            (*present, self.counts) = (share, counts);
+        }
+        is_within_limits
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct CounterProposal {
     pub fault_id: FaultId,
-    /// The new counts, with the version from which they derive.
-    pub counters: SharedCounters,
+    /// Random.
+    pub share_id: u64,
+    pub share: CounterShare,
+    /// For the total of each counter that `share` raises.
+    pub limits: Counts,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct CounterResponse {
-    /// `false` if another change came first.
+    /// The result of `SharedCounters::apply_proposal`.
     pub is_committed: bool,
     /// `None` if the fault has ended.
     pub counters: Option<SharedCounters>,

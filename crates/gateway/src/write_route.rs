@@ -12,7 +12,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use wildgate_api::{Problem, Receipt};
 use wildgate_client::MAX_IDEMPOTENCY_KEY_BYTES;
 use wildgate_directives::RECEIPT_TIMEOUT;
@@ -145,7 +145,7 @@ async fn receive_write(gateway: &Gateway, parts: &Parts, body: Body) -> Result<R
 
 // Rare steps are boxed here and below, because every connection reserves space for the future of `post_records`.
 async fn admit_write(
-    gateway: &Gateway,
+    gateway: &Arc<Gateway>,
     headers: &HeaderMap,
     mut received: ReceivedWrite,
     connection: u64,
@@ -171,12 +171,33 @@ async fn admit_write(
         Box::pin(gateway.writes.commit_missing_rounds(&received.write, received.body.len())).await;
     }
     let (faults, key_hash) = (&gateway.request_faults, received.write.get_key_hash());
-    match faults.admit_write(&gateway.writes, received.write, headers, &received.body) {
-        Ok((admission, faults)) => Ok(Acceptance::Admitted(admission, faults.map(Box::new))),
+    if !faults.has_write_fault() {
+        return Ok(Acceptance::Admitted(gateway.writes.admit_write(received.write, None)?, None));
+    }
+    match apply_faults(gateway.clone(), headers.clone(), received).await {
+        Ok((admission, faults)) => Ok(Acceptance::Admitted(admission, Some(faults.into()))),
         // An SDK always waits for `Retry-After`.
         Err(problem) => {
             Err(faults.extend_refusal(problem, key_hash.filter(|_| !is_sdk_request(headers)), connection))
         }
+    }
+}
+
+/// If the selection must wait, it gets a task of its own, because the write goes on after its client has left.
+fn apply_faults(
+    gateway: Arc<Gateway>,
+    headers: HeaderMap,
+    received: ReceivedWrite,
+) -> impl Future<Output = Result<(Admission, AttemptFaults), Problem>> {
+    let mut result = Box::pin(async move {
+        let ReceivedWrite { write, body, _reservation } = received;
+        gateway.request_faults.admit_write(&gateway.writes, write, &headers, &body).await
+    });
+    match result.as_mut().now_or_never() {
+        Some(result) => std::future::ready(result).left_future(),
+        None => tokio::spawn(result)
+            .map(|result| result.expect("the runtime outlives its requests"))
+            .right_future(),
     }
 }
 

@@ -39,14 +39,11 @@ impl FaultPlan {
         self.active.iter().find(|active| active.record.id == id)?.shared_counters.as_ref()
     }
 
-    /// Returns `false`, and changes nothing, unless `proposal` derives from the present counters of an active fault.
+    /// `SharedCounters::apply_proposal` for an active fault.
     pub fn replace_shared_counters(&mut self, proposal: CounterProposal) -> bool {
-        let CounterProposal { fault_id, counters: SharedCounters { version, counts } } = proposal;
-        let active = self.active.iter_mut().find(|active| active.record.id == fault_id);
-        let present = active.and_then(|active| active.shared_counters.as_mut());
-        let Some(present) = present.filter(|present| present.version == version) else { return false };
-        *present = SharedCounters { version: version + 1, counts };
-        true
+        let active = self.active.iter_mut().find(|active| active.record.id == proposal.fault_id);
+        let counters = active.and_then(|active| active.shared_counters.as_mut());
+        counters.is_some_and(|counters| counters.apply_proposal(proposal))
     }
 
     /// A fault that has reached its `count` ends once its last request is no longer affected.

@@ -546,9 +546,9 @@ impl FaultPlan {
             DurationOrigin::Start => fault.duration.map(|duration| now.clock_ms + to_milliseconds(duration)),
             DurationOrigin::BeaconRequest => None,
         };
-        let is_shared =
-            targets.len() > 1 && matches!(&fault.effect, Effect::Request { filter, .. } if !filter.per_key);
-        let shared_counters = is_shared.then(SharedCounters::default);
+        let is_shared = matches!(&fault.effect, Effect::Request { filter, .. } if !filter.per_key);
+        let shared_counters = is_shared
+            .then(|| SharedCounters { has_one_target: targets.len() == 1, ..SharedCounters::default() });
         self.last_id += 1;
         let record = FaultRecord {
             id: self.last_id,

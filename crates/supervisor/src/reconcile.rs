@@ -333,7 +333,11 @@ impl Supervisor {
                 effects.faults.gateway_urls = settings.scenario.list_identities(role).map(get_url).collect();
             }
             for fault in effects.faults.requests.iter_mut().filter(|_| role == Role::Gateway) {
-                fault.shared_counters = plan.get_shared_counters(fault.id).cloned();
+                // On one machine, the gateway's counter file lasts as long as the fault.
+                let counters = plan.get_shared_counters(fault.id);
+                fault.shared_counters = counters
+                    .filter(|counters| !counters.has_one_target || self.has_other_machines())
+                    .cloned();
             }
             effects.faults.retention = state.retention.retention;
             if role == Role::Gateway {

@@ -31,7 +31,7 @@ impl ReadFaults {
             _ if !response.status().is_success() => response,
             ("/v1/status", ..) => self.lag_status(request, response).await.into_response(),
             ("/v1/records", Some(ReadCursor::Page(positions)), _) => {
-                match self.faults.select_horizon(request, positions.end) {
+                match self.faults.select_horizon(request, positions.end).await {
                     Some((_, end)) => {
                         self.lag_page(uri, positions.start, end, response).await.into_response()
                     }
@@ -39,7 +39,7 @@ impl ReadFaults {
                 }
             }
             (.., Some(position))
-                if let Some((_, record_count)) = self.faults.select_horizon(request, position + 1) =>
+                if let Some((_, record_count)) = self.faults.select_horizon(request, position + 1).await =>
             {
                 let detail = format!(
                     "position {position} is not in the log, which has {}",
@@ -60,7 +60,7 @@ impl ReadFaults {
         response: Response,
     ) -> Result<Json<Status>, Problem> {
         let mut status: Status = parse_body(response.into_body()).await?;
-        if let Some(horizon) = self.faults.select_horizon(request, status.record_count) {
+        if let Some(horizon) = self.faults.select_horizon(request, status.record_count).await {
             (status.committed_height, status.record_count) = horizon;
         } else {
             self.faults.read_lag.advance_horizon((status.committed_height, status.record_count));

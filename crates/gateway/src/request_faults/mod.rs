@@ -53,6 +53,8 @@ pub(crate) struct RequestFaults {
     selector: Arc<RequestSelector>,
     /// By idempotency key, so that a retry does not overtake its held first attempt.
     holds: Mutex<HashMap<ShortHash, Hold>>,
+    /// By idempotency key: the attempt whose selection is running, which a retry must not overtake either.
+    selecting_keys: Mutex<HashMap<ShortHash, Hold>>,
     held_bytes: Arc<Semaphore>,
     /// By idempotency key.
     loss_windows: Mutex<HashMap<ShortHash, LossWindow>>,
@@ -80,13 +82,14 @@ impl RequestFaults {
                 recorder,
                 counters,
                 activity.clone(),
-                ControllerClient::new(config),
+                ControllerClient::new(config)?,
             )),
             activity,
             faults,
             read_lag: ReadLag::default(),
             operators: OperatorClient::new(config)?.into(),
             holds: Mutex::default(),
+            selecting_keys: Mutex::default(),
             held_bytes: Arc::new(Semaphore::new(MAX_HELD_BYTES)),
             loss_windows: Mutex::default(),
             refusal_windows: Mutex::default(),

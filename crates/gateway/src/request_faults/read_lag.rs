@@ -17,7 +17,6 @@ use wildgate_server::ChainIndex;
 use wildgate_types::Height;
 
 use super::RequestFaults;
-use super::selection::Candidates;
 use super::summary::RequestSummary;
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -94,16 +93,19 @@ impl ReadLag {
 
 impl RequestFaults {
     /// The horizon for a response to `request` with the records before `end_position`, if a fault hides one of them.
-    pub(super) fn select_horizon(&self, request: &RequestSummary, end_position: u64) -> Option<Head> {
-        let horizon = self.read_lag.find_horizon(end_position)?;
-        let select_request = |candidates: Candidates| {
-            candidates.select_request(|action| matches!(action, RequestAction::LagReads { .. }))
-        };
-        let Some(mut selection) = self.selector.list_candidates(request).into_iter().find_map(select_request)
-        else {
+    pub(super) async fn select_horizon(
+        &self,
+        request: &RequestSummary<'_>,
+        end_position: u64,
+    ) -> Option<Head> {
+        self.read_lag.find_horizon(end_position)?;
+        let is_lag = |action| matches!(action, RequestAction::LagReads { .. });
+        let Some(mut selection) = self.selector.select_request(request, is_lag).await else {
             self.read_lag.advance_to_head();
             return None;
         };
+        // The horizon may have advanced during the selection.
+        let horizon = self.read_lag.find_horizon(end_position)?;
         selection.confirm_request();
         Some(horizon)
     }

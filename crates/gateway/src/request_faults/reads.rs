@@ -18,7 +18,7 @@ use wildgate_server::ReadCursor;
 use wildgate_trace::{INTERNAL_USER_AGENT, is_app_request};
 
 use super::RequestFaults;
-use super::selection::{Candidates, Selection};
+use super::selection::Selection;
 use super::streams::wrap_stream;
 use super::summary::{Labels, RequestSummary};
 
@@ -90,17 +90,20 @@ async fn apply_read_faults(
     let summary = RequestSummary::from_read(route, filter).with_client(request.headers());
     for candidates in reads.faults.selector.list_candidates(&summary) {
         if let Some(selection) =
-            candidates.select_request(|action| matches!(action, RequestAction::RefuseRead { .. }))
+            candidates.select_request(|action| matches!(action, RequestAction::RefuseRead { .. })).await
         {
             return refuse_read(selection);
         }
         if PAGE_ROUTES.contains(&route)
-            && let Some(selection) =
-                candidates.select_request(|action| matches!(action, RequestAction::ShortenPage { .. }))
-            && let Some(uri) = reads.shorten_page(selection, request.uri().clone(), limit).await
+            && let Some(mut selection) =
+                candidates.select_request(|action| matches!(action, RequestAction::ShortenPage { .. })).await
         {
-            *request.uri_mut() = uri;
-            break;
+            let uri = reads.shorten_page(&mut selection, request.uri().clone(), limit).await;
+            selection.return_turn().await;
+            if let Some(uri) = uri {
+                *request.uri_mut() = uri;
+                break;
+            }
         }
     }
     // A copy, because the URI would pin the connection's read buffer while the handler waits.
@@ -114,23 +117,23 @@ async fn apply_read_faults(
         reads.faults.read_lag.set_progress_headers(&headers, &mut response);
     }
     if route != STREAM_ROUTE || !response.status().is_success() {
-        return truncate_page(response, &reads.faults, &summary);
+        return truncate_page(response, &reads.faults, &summary).await;
     }
     // The app has read only the events that the faults let through.
     let delivered_position = Arc::default();
     if let Some(ReadCursor::Stream { position, .. }) = response.extensions_mut().get_mut() {
         *position = Arc::clone(&delivered_position);
     }
-    response.map(|body| wrap_stream(body, &reads.faults, summary, delivered_position))
+    let (parts, body) = response.into_parts();
+    Response::from_parts(parts, wrap_stream(body, &reads.faults, summary, delivered_position).await)
 }
 
-fn truncate_page(response: Response, faults: &RequestFaults, summary: &RequestSummary) -> Response {
+async fn truncate_page(response: Response, faults: &RequestFaults, summary: &RequestSummary<'_>) -> Response {
     if !response.status().is_success() {
         return response;
     }
-    let select_request =
-        |candidates: Candidates| candidates.select_request(|action| action.truncates(TruncationTarget::Page));
-    let Some(mut selection) = faults.selector.list_candidates(summary).into_iter().find_map(select_request)
+    let Some(mut selection) =
+        faults.selector.select_request(summary, |action| action.truncates(TruncationTarget::Page)).await
     else {
         return response;
     };
@@ -159,7 +162,7 @@ impl ReadFaults {
     /// The URI of the shorter page, unless `uri` is invalid or asks for no more. It counts only if further entries exist.
     async fn shorten_page(
         &self,
-        mut selection: Selection,
+        selection: &mut Selection,
         uri: Uri,
         requested_limit: Option<u64>,
     ) -> Option<Uri> {

@@ -1,15 +1,17 @@
 //! Decides which requests a fault selects, and reports them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use futures::FutureExt;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use wildgate_api::Receipt;
 use wildgate_api::activity::{
     MAX_OTHER_KEY_BYTES, MAX_SELECTED_REQUEST_COUNT, SelectedRequest, SelectionEvent,
 };
-use wildgate_directives::shared_counters::SharedCounters;
+use wildgate_directives::shared_counters::Counts;
 use wildgate_directives::{FaultId, NodeFaults, RequestAction, RequestFault, RequestLimit};
 use wildgate_node::node_process::counter_file::{CounterFile, Counters};
 use wildgate_node::tracer::record_event;
@@ -17,7 +19,7 @@ use wildgate_node::{AppRecorder, get_unix_time_ms};
 use wildgate_trace::{Event, GapCause};
 use wildgate_types::{Round, hash_parts};
 
-use super::shared_counters::ControllerClient;
+use super::shared_counters::{ControllerClient, PlanCounters};
 use super::summary::{Labels, RequestSummary, hash_text};
 use crate::activity::ActivityLog;
 
@@ -39,7 +41,7 @@ pub(super) struct RequestSelector {
     pub recorder: AppRecorder,
     activity: Arc<ActivityLog>,
     counters: Mutex<CounterFile>,
-    controller: Mutex<ControllerClient>,
+    controller: ControllerClient,
     state: Mutex<SelectorState>,
 }
 
@@ -65,7 +67,7 @@ pub(super) struct Selection {
     /// The counters that this selection has raised.
     counter_ids: BTreeSet<u64>,
     ends_by_count: bool,
-    shared_counters: Option<SharedCounters>,
+    plan_counters: Option<Arc<PlanCounters>>,
     is_confirmed: bool,
     record_index: usize,
     request: SelectedRequest,
@@ -81,39 +83,24 @@ impl RequestSelector {
         activity: Arc<ActivityLog>,
         controller: ControllerClient,
     ) -> Self {
-        Self {
-            faults,
-            recorder,
-            activity,
-            counters: counters.into(),
-            controller: controller.into(),
-            state: Mutex::default(),
-        }
+        Self { faults, recorder, activity, counters: counters.into(), controller, state: Mutex::default() }
     }
 
-    /// `None` if the changes cannot be stored, which the trace shows as a gap. With `shared` counters, `change` may run several times.
+    /// `None` if the changes cannot be stored, which the trace shows as a gap.
     fn change_counters<T>(
         &self,
         fault_id: FaultId,
-        shared: Option<&SharedCounters>,
-        mut change: impl FnMut(&mut Counters) -> T,
+        shared_counts: Option<&mut Counts>,
+        change: impl FnOnce(&mut Counters) -> T,
     ) -> Option<T> {
-        let mut change_file = |shared_counts: Option<&mut BTreeMap<u64, u64>>| {
-            let result = self.counters.lock().change_counters(shared_counts, &mut change);
-            result
-                .inspect_err(|error| {
-                    tracing::warn!(%error, "cannot store the counters of fault {fault_id}");
-                    record_event(Event::GapStart { cause: GapCause::LostEntries, age_us: 0 });
-                    record_event(Event::GapEnd { cause: GapCause::LostEntries });
-                })
-                .ok()
-        };
-        match shared {
-            Some(known) => {
-                self.controller.lock().change_counters(fault_id, known, |counts| change_file(Some(counts)))
-            }
-            None => change_file(None),
-        }
+        let result = self.counters.lock().change_counters(shared_counts, change);
+        result
+            .inspect_err(|error| {
+                tracing::warn!(%error, "cannot store the counters of fault {fault_id}");
+                record_event(Event::GapStart { cause: GapCause::LostEntries, age_us: 0 });
+                record_event(Event::GapEnd { cause: GapCause::LostEntries });
+            })
+            .ok()
     }
 
     /// The injected faults, and then the scenario's, which apply only if none of the former selects `request`.
@@ -121,36 +108,52 @@ impl RequestSelector {
         [false, true].map(|is_from_scenario| Candidates { selector: self, request, is_from_scenario })
     }
 
+    /// `Candidates::select_request` for each origin in turn.
+    pub async fn select_request(
+        self: &Arc<Self>,
+        request: &RequestSummary<'_>,
+        is_relevant: fn(RequestAction) -> bool,
+    ) -> Option<Selection> {
+        for candidates in self.list_candidates(request) {
+            if let selection @ Some(_) = candidates.select_request(is_relevant).await {
+                return selection;
+            }
+        }
+        None
+    }
+
     /// Whether `fault` selects `request`.
-    pub fn select_by_fault(
+    pub async fn select_by_fault(
         self: &Arc<Self>,
         fault: &RequestFault,
-        request: &RequestSummary,
+        request: &RequestSummary<'_>,
     ) -> Option<Selection> {
-        let mut matches = request
-            .labels
-            .iter()
-            .enumerate()
-            .filter(|(_, labels)| is_match(fault, request, labels))
-            .peekable();
-        matches.peek().filter(|_| !fault.is_exhausted)?;
+        let max_count = if fault.filter.per_key { MAX_COUNTED_RECORD_COUNT } else { usize::MAX };
+        let matches = Vec::from_iter(
+            request
+                .labels
+                .iter()
+                .enumerate()
+                .filter(|(_, labels)| is_match(fault, request, labels))
+                .take(max_count),
+        );
+        matches.first().filter(|_| !fault.is_exhausted)?;
         let fault_hash = hash_text(fault.id, None);
-        let mut counter_ids = BTreeSet::new();
-        let take_turns = |counters: &mut Counters| {
-            counter_ids.clear();
-            let max_count = if fault.filter.per_key { MAX_COUNTED_RECORD_COUNT } else { usize::MAX };
-            let mut matches: Vec<_> = matches.clone().take(max_count).collect();
+        let take_turns = |counters: &mut Counters, raised_limits: &mut Counts| {
+            let mut turn_limits = Counts::new();
+            let mut matches = matches.clone();
             if fault.filter.skip > 0 {
                 let get_id = |labels| hash_skip_scope(fault, request, labels) ^ fault_hash;
                 let mut skipped_ids = BTreeSet::from_iter(matches.iter().map(|(_, labels)| get_id(labels)));
                 skipped_ids.retain(|id| counters.get_count(*id) < fault.filter.skip);
                 skipped_ids.iter().for_each(|id| _ = counters.add_count(*id, 1));
+                raised_limits.extend(skipped_ids.iter().map(|id| (*id, fault.filter.skip)));
                 matches.retain(|(_, labels)| !skipped_ids.contains(&get_id(labels)));
             }
             let has_turn = |(_, labels): &(usize, &Labels)| {
                 let limits = list_limits(fault, request, labels).map(|(id, limit)| (id ^ fault_hash, limit));
                 let has_turn = limits.clone().all(|(id, limit)| counters.get_count(id) < limit);
-                counter_ids.extend(limits.filter(|_| has_turn).map(|(id, _)| id));
+                turn_limits.extend(limits.filter(|_| has_turn));
                 has_turn
             };
             matches.retain(has_turn);
@@ -162,11 +165,21 @@ impl RequestSelector {
                     return None;
                 }
             }
-            counter_ids.iter().for_each(|id| _ = counters.add_count(*id, 1));
-            Some((matches, seed))
+            turn_limits.keys().for_each(|id| _ = counters.add_count(*id, 1));
+            raised_limits.extend(&turn_limits);
+            Some((matches, seed, turn_limits.into_keys().collect()))
         };
-        let (matches, seed) =
-            self.change_counters(fault.id, fault.shared_counters.as_ref(), take_turns)??;
+        let change_counts = |counts: Option<&mut Counts>, limits: &mut Counts| {
+            self.change_counters(fault.id, counts, |counters| take_turns(counters, limits))?
+        };
+        let plan_counters = fault
+            .shared_counters
+            .as_ref()
+            .map(|known| self.controller.get_counters(fault.id, known, &self.faults.borrow()));
+        let (matches, seed, counter_ids) = match &plan_counters {
+            Some(counters) => counters.take_turns(|counts, limits| change_counts(Some(counts), limits)).await,
+            None => change_counts(None, &mut Counts::new()),
+        }?;
         let (record_index, first) = matches[0];
         Some(Selection {
             fault_id: fault.id,
@@ -177,7 +190,7 @@ impl RequestSelector {
             selector: self.clone(),
             counter_ids,
             ends_by_count: fault.filter.get_max_count().is_some(),
-            shared_counters: fault.shared_counters.clone(),
+            plan_counters,
             is_confirmed: false,
             record_index,
             request: SelectedRequest {
@@ -207,7 +220,7 @@ impl RequestSelector {
 
 impl Candidates<'_> {
     /// The earliest fault with a relevant action that selects the request.
-    pub fn select_request(self, is_relevant: fn(RequestAction) -> bool) -> Option<Selection> {
+    pub async fn select_request(self, is_relevant: fn(RequestAction) -> bool) -> Option<Selection> {
         let Self { selector, request, is_from_scenario } = self;
         let is_candidate = |fault: &&RequestFault| {
             fault.is_from_scenario == is_from_scenario
@@ -216,7 +229,13 @@ impl Candidates<'_> {
         };
         // A selection may wait for the controller, and a borrow would block the next directive for that long.
         let faults = Vec::from_iter(selector.faults.borrow().requests.iter().filter(is_candidate).cloned());
-        faults.iter().find_map(|fault| selector.select_by_fault(fault, request))
+        for fault in &faults {
+            // Boxed, because each caller would reserve its space once per kind of fault.
+            if let selection @ Some(_) = Box::pin(selector.select_by_fault(fault, request)).await {
+                return selection;
+            }
+        }
+        None
     }
 }
 
@@ -283,6 +302,20 @@ impl Selection {
         self.fault_id
     }
 
+    /// Leaves the turn of an unconfirmed selection to a later request. The future completes once every gateway can take it.
+    pub fn return_turn(&mut self) -> impl Future<Output = ()> + use<> {
+        let counter_ids = std::mem::take(&mut self.counter_ids);
+        let turns =
+            Counts::from_iter(counter_ids.into_iter().filter(|_| !self.is_confirmed).map(|id| (id, 1)));
+        if self.plan_counters.is_none() && !turns.is_empty() {
+            self.selector.change_counters(self.fault_id, None, |counters| {
+                turns.keys().for_each(|id| _ = counters.add_count(*id, -1))
+            });
+        }
+        OptionFuture::from(self.plan_counters.as_ref().map(|counters| counters.return_turns(&turns)))
+            .map(drop)
+    }
+
     /// Where `truncate_response` ends a body or an event.
     pub fn get_truncation_fraction(&self) -> f64 {
         derive_fraction(self.seed, 0)
@@ -309,11 +342,7 @@ impl Selection {
 
 impl Drop for Selection {
     fn drop(&mut self) {
-        if !self.is_confirmed {
-            self.selector.change_counters(self.fault_id, self.shared_counters.as_ref(), |counters| {
-                self.counter_ids.iter().for_each(|id| _ = counters.add_count(*id, -1))
-            });
-        }
+        drop(self.return_turn());
     }
 }
 

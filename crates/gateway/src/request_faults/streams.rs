@@ -22,7 +22,7 @@ const PIECE_INTERVAL: Duration = Duration::from_millis(50);
 /// Only this many pieces of a chunk wait, so that a stream with a backlog keeps its throughput.
 const MAX_PAUSE_COUNT: usize = 4;
 
-pub(super) fn wrap_stream(
+pub(super) async fn wrap_stream(
     body: Body,
     faults: &Arc<RequestFaults>,
     request: RequestSummary<'static>,
@@ -44,7 +44,7 @@ pub(super) fn wrap_stream(
         piece_lengths: Vec::new(),
         piece_index: 0,
     };
-    stream.follow_faults();
+    stream.follow_faults().await;
     Body::from_stream(futures::stream::unfold(stream, async |mut stream| {
         Some((stream.read_piece().await?, stream))
     }))
@@ -102,18 +102,18 @@ impl FaultyStream {
             if self.uncut.is_empty() {
                 tokio::select! {
                     biased;
-                    Ok(()) = self.faults.changed() => self.follow_faults(),
+                    Ok(()) = self.faults.changed() => self.follow_faults().await,
                     chunk = self.chunks.next() => match chunk? {
                         Ok(chunk) => self.uncut = chunk,
                         Err(error) => return Some(Err(error)),
                     },
                 }
             }
-            if let Some(end_position) = self.select_lag() {
+            if let Some(end_position) = self.select_lag().await {
                 self.request_faults.read_lag.wait_until_visible(end_position).await;
             }
             let chunk = std::mem::take(&mut self.uncut);
-            self.cut_chunk(chunk);
+            self.cut_chunk(chunk).await;
             self.chunk = self.unsent.clone();
         }
         if (1..=MAX_PAUSE_COUNT).contains(&self.piece_index) {
@@ -128,14 +128,14 @@ impl FaultyStream {
     }
 
     /// The position after the last event of `uncut`, if a `lag_reads` delays that event.
-    fn select_lag(&self) -> Option<u64> {
+    async fn select_lag(&mut self) -> Option<u64> {
         let end_position =
             self.request_faults.read_lag.has_horizon().then(|| find_stream_position(&self.uncut))??;
-        self.request_faults.select_horizon(&self.request, end_position).map(|_| end_position)
+        self.request_faults.select_horizon(&self.request, end_position).await.map(|_| end_position)
     }
 
     /// Starts to count under the new faults, and forgets the ended ones.
-    fn follow_faults(&mut self) {
+    async fn follow_faults(&mut self) {
         let faults = self.faults.borrow_and_update().clone();
         self.states.retain(|id, _| faults.find_request_fault(*id).is_some());
         for fault in list_faults(&faults) {
@@ -145,15 +145,16 @@ impl FaultyStream {
             {
                 self.states.insert(fault.id, FaultState::default());
                 if fault.action == (RequestAction::BreakStream { after_events: 0, wait_for_event: false }) {
-                    self.is_broken = self.is_broken || self.select_stream(fault).is_some();
+                    self.is_broken = self.is_broken || self.select_stream(fault).await.is_some();
                 }
-                self.select_stall(fault);
+                self.select_stall(fault).await;
             }
         }
     }
 
-    fn select_stream(&self, fault: &RequestFault) -> Option<Selection> {
-        let mut selection = self.request_faults.selector.select_by_fault(fault, &self.request)?;
+    async fn select_stream(&mut self, fault: &RequestFault) -> Option<Selection> {
+        let mut selection =
+            Box::pin(self.request_faults.selector.select_by_fault(fault, &self.request)).await?;
         selection.confirm_request();
         Some(selection)
     }
@@ -162,32 +163,31 @@ impl FaultyStream {
         self.states.get(&fault.id).is_some_and(|state| state.event_count == event_count)
     }
 
-    fn select_stall(&mut self, fault: &RequestFault) {
+    async fn select_stall(&mut self, fault: &RequestFault) {
         if let RequestAction::StallStream { delay, after_events } = fault.action
             && self.stall.is_none()
             && self.has_event_count(fault, after_events)
-            && self.select_stream(fault).is_some()
+            && self.select_stream(fault).await.is_some()
         {
             self.stall = Some(self.request_faults.wait_for_end(fault.id, delay).boxed());
         }
     }
 
     /// The fraction of the next event after which a fault ends the stream.
-    fn select_truncation(&self, faults: &NodeFaults) -> Option<f64> {
-        let is_due = |fault: &&RequestFault| {
-            fault.action.truncates(TruncationTarget::Stream)
-                && matches!(fault.action, RequestAction::TruncateResponse { after_events, .. }
-                    if self.has_event_count(fault, after_events))
-        };
-        Some(
-            list_faults(faults)
-                .filter(is_due)
-                .find_map(|fault| self.select_stream(fault))?
-                .get_truncation_fraction(),
-        )
+    async fn select_truncation(&mut self, faults: &NodeFaults) -> Option<f64> {
+        for fault in list_faults(faults) {
+            if let RequestAction::TruncateResponse { after_events, .. } = fault.action
+                && fault.action.truncates(TruncationTarget::Stream)
+                && self.has_event_count(fault, after_events)
+                && let Some(selection) = self.select_stream(fault).await
+            {
+                return Some(selection.get_truncation_fraction());
+            }
+        }
+        None
     }
 
-    fn cut_chunk(&mut self, chunk: Bytes) {
+    async fn cut_chunk(&mut self, chunk: Bytes) {
         (self.piece_lengths, self.piece_index) = (Vec::new(), 0);
         if self.states.is_empty() || !chunk.starts_with(b"id:") {
             self.unsent = chunk;
@@ -196,15 +196,15 @@ impl FaultyStream {
         let faults = self.faults.borrow().clone();
         let (mut event_start, mut piece_start) = (0, 0);
         for event_end in memchr::memmem::find_iter(&chunk, b"\n\n").map(|index| index + 2) {
-            if self.select_break(&faults, true) {
+            if self.select_break(&faults, true).await {
                 break;
             }
-            if let Some(fraction) = self.select_truncation(&faults) {
+            if let Some(fraction) = self.select_truncation(&faults).await {
                 event_start += 1 + ((event_end - event_start - 1) as f64 * fraction) as usize;
                 self.is_broken = true;
                 break;
             }
-            if let Some(seed) = self.select_split(&faults) {
+            if let Some(seed) = self.select_split(&faults).await {
                 for offset in choose_offsets(&chunk[event_start..event_end], seed, self.event_count) {
                     self.piece_lengths.push(event_start + offset - piece_start);
                     piece_start = event_start + offset;
@@ -212,10 +212,12 @@ impl FaultyStream {
             }
             self.states.values_mut().for_each(|state| state.event_count += 1);
             (event_start, self.event_count) = (event_end, self.event_count + 1);
-            if self.select_break(&faults, false) {
+            if self.select_break(&faults, false).await {
                 break;
             }
-            list_faults(&faults).for_each(|fault| self.select_stall(fault));
+            for fault in list_faults(&faults) {
+                self.select_stall(fault).await;
+            }
             if self.stall.is_some() {
                 self.uncut = chunk.slice(event_end..);
                 break;
@@ -225,30 +227,35 @@ impl FaultyStream {
     }
 
     /// Whether a fault ends the stream here, before an event or after one.
-    fn select_break(&mut self, faults: &NodeFaults, is_before_event: bool) -> bool {
-        self.is_broken = list_faults(faults).any(|fault| {
-            let RequestAction::BreakStream { after_events, wait_for_event } = fault.action else {
-                return false;
-            };
-            let is_due = |state: &FaultState| {
-                state.event_count >= after_events && state.event_count.is_multiple_of(after_events)
-            };
-            wait_for_event == is_before_event
-                && self.states.get(&fault.id).is_some_and(is_due)
-                && self.select_stream(fault).is_some()
-        });
-        self.is_broken
+    async fn select_break(&mut self, faults: &NodeFaults, is_before_event: bool) -> bool {
+        for fault in list_faults(faults) {
+            if let RequestAction::BreakStream { after_events, wait_for_event } = fault.action
+                && wait_for_event == is_before_event
+                && self.states.get(&fault.id).is_some_and(|state| {
+                    state.event_count >= after_events && state.event_count.is_multiple_of(after_events)
+                })
+                && self.select_stream(fault).await.is_some()
+            {
+                self.is_broken = true;
+                return true;
+            }
+        }
+        self.is_broken = false;
+        false
     }
 
     /// A `split_event` decides at the stream's first event under it.
-    fn select_split(&mut self, faults: &NodeFaults) -> Option<u64> {
-        list_faults(faults).filter(|fault| fault.action == RequestAction::SplitEvent).find_map(|fault| {
-            if self.states.get(&fault.id)?.event_count == 0 {
-                self.states.get_mut(&fault.id)?.split_seed =
-                    self.select_stream(fault).map(|selection| selection.seed);
+    async fn select_split(&mut self, faults: &NodeFaults) -> Option<u64> {
+        for fault in list_faults(faults) {
+            if fault.action == RequestAction::SplitEvent && self.has_event_count(fault, 0) {
+                let split_seed = self.select_stream(fault).await.map(|selection| selection.seed);
+                self.states.entry(fault.id).and_modify(|state| state.split_seed = split_seed);
             }
-            self.states[&fault.id].split_seed
-        })
+            if let seed @ Some(_) = self.states.get(&fault.id).and_then(|state| state.split_seed) {
+                return seed;
+            }
+        }
+        None
     }
 }
 

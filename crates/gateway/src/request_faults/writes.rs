@@ -2,13 +2,14 @@
 //!
 //! Faults select only the attempts whose idempotency key is new, so a correct retry always ends with a receipt.
 
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
-use futures::future::{BoxFuture, Shared, select};
+use futures::future::{BoxFuture, OptionFuture, Shared, join_all, select};
 use futures::{FutureExt, TryFutureExt};
 use tokio::sync::{SemaphorePermit, oneshot};
 use wildgate_api::{Problem, Receipt};
@@ -52,6 +53,19 @@ impl LossWindow {
     pub fn get_status(&self) -> Option<StatusCode> {
         let status = (self.mode != LossMode::Reset).then_some(StatusCode::GATEWAY_TIMEOUT);
         self.refusal_status.or(self.truncation_fraction.map(|_| StatusCode::OK)).or(status)
+    }
+}
+
+/// An entry of `RequestFaults::selecting_keys`.
+struct KeyLock<'a> {
+    faults: &'a RequestFaults,
+    key_hash: ShortHash,
+    _sender: oneshot::Sender<()>,
+}
+
+impl Drop for KeyLock<'_> {
+    fn drop(&mut self) {
+        self.faults.selecting_keys.lock().remove(&self.key_hash);
     }
 }
 
@@ -100,18 +114,32 @@ impl RequestFaults {
         self.has_action(RequestAction::is_about_writes)
     }
 
+    /// Waits for the selection of an earlier attempt with `key_hash`. Later ones then wait until the result is dropped.
+    async fn lock_key(&self, key_hash: ShortHash) -> KeyLock<'_> {
+        loop {
+            let release = match self.selecting_keys.lock().entry(key_hash) {
+                Entry::Occupied(entry) => entry.get().clone(),
+                Entry::Vacant(entry) => {
+                    let (_sender, receiver) = oneshot::channel();
+                    entry.insert(receiver.map(drop).boxed().shared());
+                    return KeyLock { faults: self, key_hash, _sender };
+                }
+            };
+            release.await;
+        }
+    }
+
     /// `WriteAdmitter::admit_write` with the faults in force. `body` is what `write` was parsed from.
-    pub fn admit_write(
+    /// It waits only if this attempt, or an earlier one with its key, takes a turn that the controller must commit.
+    pub async fn admit_write(
         self: &Arc<Self>,
         admitter: &Arc<WriteAdmitter>,
         write: ParsedWrite,
         headers: &HeaderMap,
         body: &[u8],
-    ) -> Result<(Admission, Option<AttemptFaults>), Problem> {
-        if !self.has_write_fault() {
-            return Ok((admitter.admit_write(write, None)?, None));
-        }
+    ) -> Result<(Admission, AttemptFaults), Problem> {
         let key_hash = write.get_key_hash();
+        let _key_lock = OptionFuture::from(key_hash.map(|key_hash| self.lock_key(key_hash))).await;
         let release = key_hash.and_then(|key_hash| self.holds.lock().get(&key_hash).cloned());
         let is_known_to_holder = write.holder_key_state.is_some_and(|state| state != KeyState::New);
         let (mut selections, subjects) =
@@ -121,7 +149,7 @@ impl RequestFaults {
             } else {
                 let request = RequestSummary::from_write(write.request.idempotency_key.as_deref(), body)
                     .with_client(headers);
-                let selections = self.select_faults(&write, &request);
+                let selections = self.select_faults(&write, &request).await;
                 if selections
                     .as_ref()
                     .map_or(true, |selections| selections.hold.is_some() || selections.drop.is_some())
@@ -155,25 +183,27 @@ impl RequestFaults {
             let result = task.map(|result| result.expect("the runtime outlives its requests"));
             Admission::Deferred(result.boxed().shared())
         };
-        Ok((
-            admission,
-            Some(AttemptFaults { hold_fault, round_fault, early_loss, receipt_delay, key_hash, loss }),
-        ))
+        Ok((admission, AttemptFaults { hold_fault, round_fault, early_loss, receipt_delay, key_hash, loss }))
     }
 
     /// Fails if a fault refuses the attempt.
-    fn select_faults(&self, write: &ParsedWrite, request: &RequestSummary) -> Result<Selections, Problem> {
+    async fn select_faults(
+        &self,
+        write: &ParsedWrite,
+        request: &RequestSummary<'_>,
+    ) -> Result<Selections, Problem> {
         use RequestAction::{DropRequest, RefuseWrite};
         self.check_refusal_window(write)?;
         for candidates in self.selector.list_candidates(request) {
-            if let drop @ Some(_) = candidates.select_request(|action| action == DropRequest) {
+            if let drop @ Some(_) = candidates.select_request(|action| action == DropRequest).await {
                 return Ok(Selections { drop, ..Selections::default() });
             }
-            if let Some(selection) = candidates.select_request(|action| matches!(action, RefuseWrite { .. }))
+            if let Some(selection) =
+                candidates.select_request(|action| matches!(action, RefuseWrite { .. })).await
             {
                 return Err(self.refuse_write(write, selection));
             }
-            let selections = self.select_for_admission(write.get_key_hash(), candidates);
+            let selections = self.select_for_admission(write.get_key_hash(), candidates).await;
             if !selections.is_empty() {
                 return Ok(selections);
             }
@@ -181,20 +211,30 @@ impl RequestFaults {
         Ok(Selections::default())
     }
 
-    fn select_for_admission(&self, key_hash: Option<ShortHash>, candidates: Candidates) -> Selections {
+    async fn select_for_admission(
+        &self,
+        key_hash: Option<ShortHash>,
+        candidates: Candidates<'_>,
+    ) -> Selections {
         use RequestAction::{
             DelayReceipt, ExpireRound, HoldWrite, LeakRound, LoseResponse, SaveLate, WithholdRound,
         };
         let mut hold =
-            candidates.select_request(|action| matches!(action, HoldWrite { .. } | SaveLate { .. }));
-        let expiry = candidates.select_request(|action| matches!(action, ExpireRound { .. }));
+            candidates.select_request(|action| matches!(action, HoldWrite { .. } | SaveLate { .. })).await;
+        let expiry = candidates.select_request(|action| matches!(action, ExpireRound { .. })).await;
         // The answer of a `save_late` leaves no receipt to lose or delay.
         let has_receipt = !hold.as_ref().is_some_and(|selection| matches!(selection.action, SaveLate { .. }));
-        let select_receipt =
-            |is_relevant| has_receipt.then(|| candidates.select_request(is_relevant)).flatten();
+        let select_receipt = |is_relevant: fn(RequestAction) -> bool| {
+            OptionFuture::from(has_receipt.then(|| candidates.select_request(is_relevant)))
+                .map(Option::flatten)
+        };
         let loss = select_receipt(|action| {
             matches!(action, LoseResponse { .. }) || action.truncates(TruncationTarget::Receipt)
-        });
+        })
+        .await;
+        let withholding = candidates.select_request(|action| matches!(action, WithholdRound { .. })).await;
+        let leak = candidates.select_request(|action| action == LeakRound).await;
+        let delay = select_receipt(|action| matches!(action, DelayReceipt { .. })).await;
         let waiting_key = key_hash.filter(|_| hold.is_some() || expiry.is_some() || loss.is_some());
         Selections {
             release: hold
@@ -204,10 +244,10 @@ impl RequestFaults {
             drop: None,
             hold,
             expiry,
-            withholding: candidates.select_request(|action| matches!(action, WithholdRound { .. })),
-            leak: candidates.select_request(|action| action == LeakRound),
+            withholding,
+            leak,
             loss,
-            delay: select_receipt(|action| matches!(action, DelayReceipt { .. })),
+            delay,
         }
     }
 
@@ -298,6 +338,11 @@ impl RequestFaults {
         let admission: Result<_, Problem> = admission.await;
         if let Some((key_hash, _retry_hold)) = key_hash.zip(retry_hold) {
             self.holds.lock().remove(&key_hash);
+        }
+        if admission.is_err() {
+            // The client's next request may go to another gateway.
+            let selections = [&mut expiry, &mut withholding, &mut leak, &mut loss, &mut delay];
+            join_all(selections.into_iter().flatten().map(Selection::return_turn)).await;
         }
         let (admission, round_hold) = admission?;
         for selection in withholding.iter().chain(&delay).filter(|_| round_hold.is_some()) {

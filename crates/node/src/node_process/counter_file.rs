@@ -35,7 +35,7 @@ pub fn create_counter_file() -> io::Result<File> {
 pub struct CounterFile(pub Arc<File>);
 
 pub struct Counters<'a> {
-    /// The counts of a fault that several gateways share. The file then has only those of `add_own_count`.
+    /// The counts of a fault that has them in the fault plan. The file then has only those of `add_own_count`.
     shared_counts: Option<&'a mut BTreeMap<u64, u64>>,
     file: &'a File,
     bucket_count: u64,

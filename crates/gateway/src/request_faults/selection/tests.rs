@@ -22,13 +22,13 @@ fn create_selector(seed: u64, action: RequestAction, filter: RequestFilter) -> A
         AppRecorder::default(),
         counters,
         ActivityLog::new(),
-        ControllerClient::default(),
+        ControllerClient::from_sender(Arc::new(|_| unreachable!("the fault has no shared counters"))),
     ))
 }
 
 fn select_records(selector: &Arc<RequestSelector>, records: &str) -> Option<Selection> {
     let request = RequestSummary::from_write(None, format!(r#"{{"records":[{records}]}}"#).as_bytes());
-    selector.list_candidates(&request)[0].select_request(|_| true)
+    selector.list_candidates(&request)[0].select_request(|_| true).now_or_never().unwrap()
 }
 
 /// Each record is `KEY:KIND`, and spaces separate them.
