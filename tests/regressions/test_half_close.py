@@ -107,10 +107,19 @@ def pause_gateway(network):
         send_signal([pid], signal.SIGCONT)
 
 
+def list_socket_rows(pid):
+    return [line.split() for line in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]]
+
+
 def list_connection_inodes(pid, port):
     """Of the established connections that the process `pid` has accepted on `port`."""
-    rows = [line.split() for line in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]]
+    rows = list_socket_rows(pid)
     return {f"socket:[{row[9]}]" for row in rows if row[1].endswith(f":{port:04X}") and row[3] == "01"}
+
+
+def list_half_closed_addresses(port):
+    """The local addresses of the sockets that have queued their FIN for `port`: FIN_WAIT1 and FIN_WAIT2."""
+    return {row[1] for row in list_socket_rows("self") if row[2].endswith(f":{port:04X}") and row[3] in ("04", "05")}
 
 
 def list_descriptor_targets(pid):
@@ -133,6 +142,7 @@ def run_half_closing_proxy(url):
     class Handler(socketserver.BaseRequestHandler):
         def handle(self):
             with socket.create_connection(parse_address(url)) as upstream, ThreadPoolExecutor(1) as executor:
+                upstream.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
                 executor.submit(copy_bytes, self.request, upstream)
                 copy_bytes(upstream, self.request)
 
@@ -353,16 +363,20 @@ def test_large_write_timeout_behind_proxy_hides_duplicate_write(stack, located_n
     network, record = located_network, build_bet("x" * 300_000)
     network.save_records()
     url = stack.enter_context(run_half_closing_proxy(network.get_url())) if is_proxied else network.get_url()
-    body = encode_write(record)
+    body, port = encode_write(record), parse_address(network.get_url())[1]
     with pause_gateway(network):
         connection = stack.enter_context(socket.create_connection(parse_address(url), 35))
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
         connection.sendall(build_write_head(body, format_write_headers(network)) + body)
         time.sleep(pause_s)
+        earlier_addresses = list_half_closed_addresses(port)
         if is_proxied:
             connection.close()
         else:
             connection.shutdown(socket.SHUT_WR)
+        # A receipt that the gateway sends before the proxy's FIN counts as delivered.
+        is_forwarded = wait_until(lambda: list_half_closed_addresses(port) - earlier_addresses, 30)
+        require_setup(is_forwarded, "the proxy has not forwarded the FIN")
     require_setup(wait_until(lambda: network.get_status()["record_count"] == 2, 30), "the write was not saved")
     time.sleep(2)
     read_json(send_write(network, record))
