@@ -40,7 +40,8 @@ Each run had 100 validators and `retain = "400MB"`, on tmpfs. Both builds ran at
 The p99 of the first load was 70 ms before and 72 ms afterwards, with 1.28 cores in both. The guess had been a fifth of the history. But 0.5.0 also kept shards for the retry window and the last segments, and blocks on all validators.
 
 `bench --scenario chaos --workload game --retain 6GB --duration 28m` passed on 4 cores and tmpfs: 33.6 million records, 517 faults, 75 removals, and no excess in the supervisor's log. The directory had 4,790 MiB of 5,722.
-Test suites shared those cores for most of the run. Its p99 of 385 ms (105 ms in the best window) and its peak of 550 MiB therefore do not compare with the 98 ms and 417 MiB of 0.5.0.
+Test suites shared those cores for most of the run, so its p99 was 385 ms. A second run of 30 minutes, at 5e9d513f, passed with 36 million records in at most 4.6 GB.
+It had a p99 of 111 ms and a peak of 477 MiB, against the 98 ms and 417 MiB of 0.5.0.
 
 ## What stays
 

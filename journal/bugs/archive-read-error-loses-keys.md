@@ -14,4 +14,4 @@ A record whose copies are all absent or damaged still loses its key in a rebuild
 
 **Tests.** `test_read_error_of_the_archive_loses_no_key`; `test_gateway_serves_the_second_copy_without_the_first`.
 
-**Not examined.** `audit` passed the log with that duplicate, whose first record was in the archive.
+`audit` passed the log with that duplicate. Release 0.5.0 forgot the key of a record without shards, and could save it again, so `PrefixKeys::expiries` exempts the archive's keys.

@@ -7,6 +7,7 @@
 **Cause.** Nothing connected the writes to the removal.
 
 **Fix.** At twice the size, and at least 64 MiB above it, gateways refuse new writes with 503. A second task measures that, because the audit can take long. It also shortens the text logs.
+Only [what the removal can free](refusal-of-retain-never-ends.md) counts toward that.
 Refusing at the size itself would turn each short lag of the audit into an outage.
 
 **Open.** A checkpoint has every beacon round and cutoff. `/drand` and the proofs of draws serve all rounds, and nodes join only from checkpoints that are equal byte for byte.

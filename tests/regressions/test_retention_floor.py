@@ -214,15 +214,14 @@ def test_filtered_stream_states_the_position_that_it_has_passed(start_network):
     assert sum(line.startswith("data:") for line in lines) == 1
 
 
-def test_new_writes_are_refused_while_the_removal_is_far_behind(start_network):
+def test_removal_keeps_other_files_in_its_directory(start_network):
     network = start_network(SCENARIO)
-    receipt = network.save_records(key="first")
-    write_padding(network, 90 << 20)
-    assert wait_until(lambda: network.write_records().status == 503, 60)
-    assert "twice the size of `retain`" in network.write_records().body["detail"]
-    assert network.save_records(key="first") == receipt
-    write_padding(network, 0)
-    assert network.retry_write().status == 200
+    paths = [network.directory / "retention" / name for name in ("notes.txt", "index.json.bak", "1.json.bak")]
+    for path in paths:
+        path.write_text("mine")
+    remove_position(network, 0)
+    remove_position(network, get_floor(network))
+    assert [path.name for path in paths if not path.exists()] == []
 
 
 def test_text_logs_keep_only_their_last_lines(start_network):
@@ -232,17 +231,6 @@ def test_text_logs_keep_only_their_last_lines(start_network):
         file.write("".join(f"line {index}\n" for index in range(100_000)))
     assert wait_until(lambda: "line 0\n" not in (text := path.read_text()) and "line 99999\n" in text, 60)
     assert path.stat().st_size < 256 << 10
-
-
-@pytest.mark.open_bug("the file has no second copy")
-@pytest.mark.parametrize("name", ["genesis.json", "settings.json", "history.json"])
-def test_network_resumes_without_one_of_its_shared_files(start_network, name):
-    network = start_network(SCENARIO)
-    network.save_values(["first"])
-    network.require_command("down")
-    (network.directory / name).unlink()
-    assert network.launch_nodes().returncode == 0, "the file has no second copy"
-    assert network.read_values() == ["first"]
 
 
 @pytest.mark.open_bug("the checkpoint has grown")

@@ -92,8 +92,8 @@ pub struct Scenario {
     ///
     /// The size covers all of the network's files. It is at least 8 MiB, plus 2 MiB per validator and gateway. It is
     /// fixed when the network is created, and needs a network on one machine. The directory exceeds the size
-    /// if that is needed to keep the `retry_window` or to audit the history first. At twice the size, new writes
-    /// get 503.
+    /// if that is needed to keep the `retry_window` or to audit the history first. If twice the size waits for its
+    /// removal, new writes get 503.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Option<String>")]
     pub retain: Option<ByteSize>,

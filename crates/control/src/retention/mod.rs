@@ -192,13 +192,18 @@ impl RetentionIndex {
         write_json(data_dir, INDEX_FILE_NAME, self)
     }
 
-    /// Call it after [`Self::write_to`].
+    /// Removes the files of other heights. Call it after [`Self::write_to`].
     pub fn remove_unlisted_files(&self, data_dir: &DataDir) -> Result<()> {
-        let mut names = self.list_file_names();
-        names.extend([INDEX_FILE_NAME, AGE_FILE_NAME].map(str::to_owned));
+        let names = self.list_file_names();
+        let is_unlisted = |name: &str| {
+            let (height, extension) = name.split_once('.').unwrap_or_default();
+            height.parse::<u64>().is_ok()
+                && matches!(extension.trim_end_matches(".wildgate-partial"), "json" | "keys")
+                && !names.iter().any(|listed| listed == name)
+        };
         for directory in data_dir.get_retention_dirs() {
             let mut paths = list_directory(&directory)?;
-            paths.retain(|path| !names.iter().any(|name| path.ends_with(name)));
+            paths.retain(|path| is_unlisted(&path.file_name().unwrap_or_default().to_string_lossy()));
             paths.iter().try_for_each(|path| remove_file(path))?;
         }
         Ok(())

@@ -12,13 +12,12 @@ use tokio::task::spawn_blocking;
 use wildgate_node::run_at_low_priority;
 use wildgate_types::Height;
 
+use super::plan::BacklogLimit;
 use super::usage::measure_files;
 use super::{BACKLOG_CAUSE, INTERVAL_PER_MEASUREMENT_TIME, MAX_POLL_INTERVAL};
 use crate::Supervisor;
 
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
-/// A small size is only seconds of writes, and so gets this excess before writes are refused.
-const MIN_EXCESS_BYTES: u64 = 64 << 20;
 /// All text logs together get this share of the size.
 const LOG_DIVISOR: u64 = 16;
 const MIN_LOG_BYTES: u64 = 256 << 10;
@@ -39,9 +38,12 @@ fn shorten_log(path: &Path, max_bytes: u64) -> std::io::Result<()> {
 impl Supervisor {
     /// It runs beside the removal, whose audit may take long.
     pub(super) async fn limit_growth(&self, limit_bytes: u64) -> Infallible {
+        let mut backlog_limit = BacklogLimit::new(limit_bytes);
         loop {
             let start_time = Instant::now();
-            for result in [self.update_admission(limit_bytes).await, self.shorten_logs(limit_bytes).await] {
+            for result in
+                [self.update_admission(&mut backlog_limit).await, self.shorten_logs(limit_bytes).await]
+            {
                 if let Err(error) = result {
                     tracing::warn!("{error:#}");
                 }
@@ -65,17 +67,16 @@ impl Supervisor {
         spawn_blocking(shorten_all).await?
     }
 
-    async fn update_admission(&self, limit_bytes: u64) -> Result<()> {
+    async fn update_admission(&self, limit: &mut BacklogLimit) -> Result<()> {
         let retention = self.state.lock().retention.retention;
         let (data_dir, scenario) = (self.environment.data_dir.clone(), self.get_settings().scenario.clone());
-        let measure = move || {
-            measure_files(&data_dir, &scenario, Height(retention.first_height.0 - 1)).count_all_bytes()
-        };
-        let used_bytes = spawn_blocking(|| run_at_low_priority(measure)).await??;
-        if used_bytes > limit_bytes {
+        let measure = move || measure_files(&data_dir, &scenario, Height(retention.first_height.0 - 1));
+        let files = spawn_blocking(|| run_at_low_priority(measure)).await??;
+        if files.count_all_bytes() > limit.retain_bytes {
             self.state.lock().retention.excess_cause.get_or_insert_with(|| BACKLOG_CAUSE.to_owned());
         }
-        let is_full = used_bytes > limit_bytes + limit_bytes.max(MIN_EXCESS_BYTES);
+        let backlog_bytes = files.count_removable_bytes(self.get_settings().get_quorum());
+        let is_full = limit.record_backlog(backlog_bytes, self.state.lock().retention.has_failed_audit);
         if is_full == retention.is_full {
             return Ok(());
         }

@@ -57,6 +57,7 @@ pub(crate) struct RetentionFloors {
     pub archive_dirs: Vec<PathBuf>,
     first_shard_position: Position,
     excess_cause: Option<String>,
+    has_failed_audit: bool,
 }
 
 impl RetentionFloors {
@@ -89,6 +90,7 @@ impl RetentionFloors {
             first_shard_position: get_end(&prefix),
             kept_draws: prefix.map(|prefix| prefix.kept_draws).unwrap_or_default(),
             excess_cause: None,
+            has_failed_audit: false,
         })
     }
 
@@ -403,6 +405,7 @@ impl Remover<'_> {
                 Instant::now() + MIN_RETRY_DELAY + start_time.elapsed() * RETRY_DELAY_PER_AUDIT_TIME;
             AuditFailure { cause: format!("{error:#}"), min_height, retry_time }
         });
+        self.supervisor.state.lock().retention.has_failed_audit = result.is_err();
         result.map_err(|error| format!("{error:#}"))
     }
 }

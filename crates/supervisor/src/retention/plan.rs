@@ -9,6 +9,8 @@ use wildgate_types::Height;
 
 /// The ages that are kept per retry window.
 const AGE_COUNT: u32 = 32;
+/// A small size is only seconds of writes, and so gets this excess before writes are refused.
+const MIN_EXCESS_BYTES: u64 = 64 << 20;
 
 /// Adds `elapsed` to `ages`, and records `committed_height`. Returns the highest height that is at least `min_age` old.
 pub(super) fn advance_ages(
@@ -45,6 +47,26 @@ impl PendingPrefix {
     }
 }
 
+/// Refuses writes only while the removal can end the refusal without a further write, and without the beacon.
+pub(super) struct BacklogLimit {
+    pub retain_bytes: u64,
+    /// What remains of the backlog from a failed audit, as during a beacon outage. Only growth beyond it counts.
+    exempt_bytes: u64,
+}
+
+impl BacklogLimit {
+    pub fn new(retain_bytes: u64) -> Self {
+        Self { retain_bytes, exempt_bytes: 0 }
+    }
+
+    /// Returns whether new writes must be refused. `backlog_bytes` is the result of `count_removable_bytes`.
+    pub fn record_backlog(&mut self, backlog_bytes: u64, has_failed_audit: bool) -> bool {
+        self.exempt_bytes =
+            if has_failed_audit { backlog_bytes } else { self.exempt_bytes.min(backlog_bytes) };
+        backlog_bytes > self.exempt_bytes.max(self.retain_bytes) + self.retain_bytes.max(MIN_EXCESS_BYTES)
+    }
+}
+
 /// The files above the floor.
 pub(super) struct NetworkFiles {
     /// The sealed segments of each validator.
@@ -64,6 +86,11 @@ impl NetworkFiles {
 
     pub fn count_all_bytes(&self) -> u64 {
         self.other_bytes + self.count_bytes_up_to(Height(u64::MAX))
+    }
+
+    /// What the removal can free without a further segment. The last sealed one always stays.
+    pub fn count_removable_bytes(&self, quorum: usize) -> u64 {
+        self.list_sealed_ends(quorum).iter().nth_back(1).map_or(0, |&end| self.count_bytes_up_to(end))
     }
 
     /// The segments' ends that a quorum has sealed, ascending.
@@ -90,6 +117,28 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn backlog_is_refused_only_after_growth_beside_a_passing_audit() {
+        const RETAIN_BYTES: u64 = 1 << 30;
+        let (mut rng, mut limit) = (rand::rngs::SmallRng::seed_from_u64(1), BacklogLimit::new(RETAIN_BYTES));
+        let (mut backlog_bytes, mut growth_bytes, mut refusal_count) = (0_u64, 0_u64, 0);
+        for step in 0..20_000 {
+            let has_failed_audit = step % 500 >= 400;
+            let max_removal = if has_failed_audit { 0 } else { 150 << 20 };
+            let change = rng.random_range(-max_removal..100_i64 << 20);
+            backlog_bytes = backlog_bytes.saturating_add_signed(change);
+            growth_bytes = if has_failed_audit { 0 } else { growth_bytes.saturating_add_signed(change) };
+            let is_full = limit.record_backlog(backlog_bytes, has_failed_audit);
+            assert!(!is_full || growth_bytes > RETAIN_BYTES, "step {step}");
+            assert!(is_full || growth_bytes <= 2 * RETAIN_BYTES, "step {step}");
+            if step % 500 == 399 {
+                refusal_count +=
+                    usize::from(limit.record_backlog(backlog_bytes + 2 * RETAIN_BYTES + 1, false));
+            }
+        }
+        assert_eq!(refusal_count, 40);
+    }
 
     #[test]
     fn no_height_expires_before_the_window_and_few_ages_are_kept() {
