@@ -10,10 +10,10 @@ with "waiting for the validators to commit its fence", and named no file. `snaps
 **Fix:** If the seed gives the transport key that genesis lists for a node, it gives all keys of that node. A launch then replaces a file
 that differs, and `snapshot` takes the derived keys.
 
-**Cost:** One X25519 multiplication per key file at each launch.
+Other keys, as after `init` without a seed or in a copy with another `--seed`, are compared with genesis at the first launch and kept in `file-copies/keys.json`.
+If a file and its copy differ, genesis decides between them. The first plan was to start the machine without that node, which needs a new state in the readiness and the limits.
 
-**Still open:** Keys that do not derive from the directory's seed, as after `init` without one or in a copy with another `--seed`. The machine has no second copy of the
-secret, so only the user can repair it. The launch could still start the machine's other nodes, and count that one toward `f`. That needs a state of a
-node that can never start, in the readiness and in the limits, and was not built.
+**Cost:** One X25519 multiplication per key file at each launch, and one public key per file without a seed at the first one.
+A key that is damaged before its machine's first launch has no copy yet. The launch names the file, which the output of `init` still has.
 
-**Tests:** `test_damaged_key_files_are_written_again`, and the expected failure `test_damaged_key_without_a_seed_stops_only_its_node`.
+**Tests:** `test_damaged_key_files_are_written_again`, `test_damaged_keys_without_a_seed_are_written_again`, `test_key_that_is_damaged_before_the_first_launch_is_named`.

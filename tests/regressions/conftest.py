@@ -10,6 +10,7 @@ import pytest
 
 from harness.app_run import AppRun
 from harness.cluster import Cluster
+from harness.fleet import Fleet
 from harness.namespaces import enter_private_namespaces
 from harness.network import Network
 from harness.processes import BINARY, run_process
@@ -122,3 +123,8 @@ def public_directory(stack):
     directory.chmod(0o1777)
     shutil.copy(BINARY, directory / "wildgate")
     return directory
+
+
+@pytest.fixture
+def fleet(stack, tmp_path):
+    return Fleet(stack, tmp_path)

@@ -148,16 +148,19 @@ def test_rename_and_its_reversal_during_an_export_change_nothing(stopped_network
     assert output + remaining_output == expected_output
 
 
-def alter_secrets(path):
-    """Changes one hex digit of each secret key, so the file stays well-formed."""
+def alter_secrets(path, names=("bls", "ed25519", "transport")):
+    """Changes one hex digit of each named secret key, so the file stays well-formed."""
     content = json.loads(path.read_text())
-    keys = {name: f"{key[:20]}{int(key[20], 16) ^ 1:x}{key[21:]}" for name, key in content["keys"].items()}
-    path.write_text(json.dumps(content | {"keys": keys}))
+    for name in names:
+        key = content["keys"][name]
+        content["keys"][name] = f"{key[:20]}{int(key[20], 16) ^ 1:x}{key[21:]}"
+    path.write_text(json.dumps(content))
 
 
-@pytest.mark.parametrize(
-    "damage_key", [alter_secrets, lambda path: path.write_text("{"), Path.unlink], ids=["digit", "syntax", "removal"]
-)
+KEY_DAMAGES = {"digit": alter_secrets, "syntax": lambda path: path.write_text("{"), "removal": Path.unlink}
+
+
+@pytest.mark.parametrize("damage_key", KEY_DAMAGES.values(), ids=KEY_DAMAGES)
 def test_damaged_key_files_are_written_again(stopped_network, create_network, tmp_path, damage_key):
     def read_keys(directory):
         return {path.name: json.loads(path.read_text()) for path in directory.glob("keys/*")}
@@ -172,10 +175,39 @@ def test_damaged_key_files_are_written_again(stopped_network, create_network, tm
     check_recovery(stopped_network, "validators", 1)
 
 
-@pytest.mark.open_bug("the machine does not start")
-def test_damaged_key_without_a_seed_stops_only_its_node(create_cluster):
-    cluster = create_cluster(4, has_namespaces=False)
-    cluster.init_network("validators = 16")
+@pytest.mark.parametrize("damage_key", KEY_DAMAGES.values(), ids=KEY_DAMAGES)
+def test_damaged_keys_without_a_seed_are_written_again(create_cluster, damage_key):
+    cluster = create_cluster(2, has_namespaces=False)
+    cluster.init_network("validators = 4")
+    cluster.start_machines(cluster.machines)
+    cluster.wait_for_ready()
+    for machine in cluster.machines:
+        machine.kill_processes()
+        contents = {path: path.read_bytes() for path in machine.directory.glob("keys/*")}
+        for path in contents:
+            damage_key(path)
+        assert machine.boot_machine() is None, "the machine does not start"
+        assert {path: path.read_bytes() for path in contents} == contents
+
+
+@pytest.mark.parametrize(
+    ("role", "secret"),
+    [
+        ("validator", "bls"),
+        ("validator", "transport"),
+        ("gateway", "ed25519"),
+        ("operator", "bls"),
+        ("operator", "ed25519"),
+    ],
+)
+def test_key_that_is_damaged_before_the_first_launch_is_named(create_cluster, role, secret):
+    cluster = create_cluster(1, has_namespaces=False)
+    cluster.init_network("validators = 4")
     machine = cluster.machines[0]
-    min(machine.directory.glob("keys/validator-*.json")).write_text("{")
-    assert machine.boot_machine() is None, "the machine does not start"
+    path = machine.directory / f"keys/{role}-0.json"
+    content = path.read_bytes()
+    alter_secrets(path, [secret])
+    assert f"keys/{path.name} is damaged" in (machine.boot_machine() or "it has started")
+    path.write_bytes(content)
+    assert machine.boot_machine() is None
+    assert path.read_bytes() == content

@@ -20,11 +20,6 @@ from harness.processes import BINARY, is_running, run_process, run_tool, send_si
 from harness.records import BET
 
 
-@pytest.fixture
-def fleet(stack, tmp_path):
-    return Fleet(stack, tmp_path)
-
-
 def start_run(fleet, *options, machine_count=4):
     """Returns the command, its network and the machines' commands."""
     machines = fleet.join_machines(machine_count)

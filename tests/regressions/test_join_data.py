@@ -6,14 +6,9 @@ import shutil
 import pytest
 
 from harness.conditions import require_setup, wait_until
-from harness.fleet import TOKEN_VARIABLE, Fleet
+from harness.fleet import TOKEN_VARIABLE
 from harness.network import Network
 from harness.processes import run_tool
-
-
-@pytest.fixture
-def fleet(stack, tmp_path):
-    return Fleet(stack, tmp_path)
 
 
 def start_lasting_network(fleet, machine_count, *options):

@@ -6,12 +6,6 @@ import shutil
 import pytest
 
 from harness.conditions import require_setup, wait_until
-from harness.fleet import Fleet
-
-
-@pytest.fixture
-def fleet(stack, tmp_path):
-    return Fleet(stack, tmp_path)
 
 
 def start_machines(fleet, *options):

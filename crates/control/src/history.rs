@@ -5,9 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use wildgate_directory::ConfirmedBlock;
-use wildgate_directory::data_dir::{
-    DataDir, OWNER_FILE_NAME, read_json_up_to_version, remove_file, write_json_durably,
-};
+use wildgate_directory::data_dir::{DataDir, OWNER_FILE_NAME, read_json_up_to_version, remove_file};
+use wildgate_directory::file_copies::write_json_with_copy;
 use wildgate_directory::receipt_file::RECEIPT_FILE_NAME;
 use wildgate_plan::PersistentFaultState;
 use wildgate_scenario::fault::Disk;
@@ -180,6 +179,6 @@ impl MachineHistory {
     }
 
     pub fn write_to(&self, data_dir: &DataDir) -> Result<()> {
-        write_json_durably(&data_dir.get_history_path(), self)
+        write_json_with_copy(data_dir, &data_dir.get_history_path(), self)
     }
 }

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 use wildgate_directory::data_dir::{DataDir, describe_exit};
+use wildgate_directory::file_copies::restore_absent_files;
 use wildgate_findings::FindingList;
 use wildgate_node::node_process::encode_line;
 use wildgate_scenario::Scenario;
@@ -71,6 +72,7 @@ impl LaunchOptions {
     /// The directory, unless it is temporary, and `LaunchRequest::scenario` and `has_seed`.
     fn select_network(&self, source: Option<&Path>) -> Result<(Option<DataDir>, Scenario, bool)> {
         let data_dir = self.data_dir.as_deref().map(DataDir::new).transpose()?;
+        data_dir.iter().try_for_each(restore_absent_files)?;
         if self.machines.machine_count.is_some() {
             ensure!(self.cores.is_empty(), "--cores cannot pin the machines of --machines");
             let (scenario, has_seed) =

@@ -16,6 +16,7 @@ pub mod disk_usage;
 pub mod hard_links;
 pub mod history;
 mod init;
+pub mod key_repair;
 pub mod launcher;
 pub mod launcher_pipe;
 mod lease;

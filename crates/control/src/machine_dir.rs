@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
 use wildgate_directory::data_dir::{DataDir, is_present};
+use wildgate_directory::file_copies::restore_absent_files;
 
 use crate::descriptor::NetworkDescriptor;
 
@@ -17,6 +18,7 @@ pub(crate) fn is_client_dir(data_dir: &DataDir) -> Result<bool> {
 /// The directory that `up --host` starts: `path/HOST`, unless `path` is a machine's directory itself.
 pub(crate) fn select_host_dir(path: &Path, host: &str) -> Result<DataDir> {
     let (outer, nested) = (DataDir::new(path)?, DataDir::new(&path.join(host))?);
+    restore_absent_files(&nested)?;
     if !nested.get_path().is_dir() || !is_present(&nested.get_settings_path())? {
         return Ok(outer);
     }

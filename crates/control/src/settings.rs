@@ -205,22 +205,6 @@ impl Settings {
         (genesis.get_transport_key(owner) == Some(key.keys.derive_transport_key())).then_some(key)
     }
 
-    /// Writes each damaged or absent key file of this machine again, if its key derives from the seed.
-    pub fn repair_key_files(&self, data_dir: &DataDir) -> Result<()> {
-        let genesis = data_dir.read_genesis()?;
-        for owner in self.list_key_owners() {
-            let path = data_dir.get_key_path(owner);
-            if (self.needs_key(self.machine, owner) || is_present(&path)?)
-                && let Some(key) = self.derive_seeded_key(&genesis, owner)
-                && !KeyFile::read_from(&path).is_ok_and(|stored| stored == key)
-            {
-                tracing::warn!("the key file of {owner} is damaged or absent, and is written again");
-                write_json_durably(&path, &key)?;
-            }
-        }
-        Ok(())
-    }
-
     /// The keys of `generate_genesis`.
     pub(crate) fn generate_keys(&self) -> Vec<KeyFile> {
         self.list_key_owners().map(|identity| self.derive_key(self.key_seed, identity)).collect()
@@ -286,8 +270,9 @@ impl Settings {
         Ok(history.was_ready || history.has_committed)
     }
 
-    /// Removes the directories of this network's nodes, and no other file.
+    /// Removes the directories of this network's nodes and of its files' copies, and no other file.
     pub(crate) fn remove_node_data(&self, data_dir: &DataDir) -> Result<()> {
+        remove_directory(&data_dir.get_copy_dir())?;
         for role in [Role::Validator, Role::Gateway, Role::Operator] {
             let mut identities = self.scenario.list_identities(role);
             identities.try_for_each(|identity| remove_directory(&data_dir.get_node_dir(identity)))?;

@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use wildgate_types::{GENESIS_FORMAT_VERSION, Genesis, NodeKeys, Peer};
 
+use crate::file_copies::{COPY_DIRECTORY_NAME, get_copy_path};
 use crate::role::Role;
 use crate::working_directory::enter_directory;
 
@@ -117,6 +118,11 @@ impl DataDir {
 
     pub fn get_history_path(&self) -> PathBuf {
         self.0.join("history.json")
+    }
+
+    /// See [`crate::file_copies`].
+    pub fn get_copy_dir(&self) -> PathBuf {
+        self.0.join(COPY_DIRECTORY_NAME)
     }
 
     /// Has what is known of the history that `retain` has removed.
@@ -229,6 +235,7 @@ impl DataDir {
             self.get_genesis_path(),
             self.get_settings_path(),
             self.get_history_path(),
+            self.get_copy_dir(),
             self.get_archive_dir(),
             self.get_confirmation_dir(),
             self.get_rendezvous_path(),
@@ -471,7 +478,12 @@ pub fn read_json_up_to_version<T: DeserializeOwned>(path: &Path, max_version: u3
         );
         Ok(serde_json::from_slice(&bytes)?)
     };
-    read_file().with_context(|| format!("cannot read {}", path.display()))
+    read_file().map_err(|error: anyhow::Error| {
+        let is_lost = error.is::<serde_json::Error>() || !path.exists();
+        let has_remedy = is_lost && get_copy_path(path).exists();
+        let remedy = if has_remedy { " (without that file, `wildgate up` restores its copy)" } else { "" };
+        error.context(format!("cannot read {}{remedy}", path.display()))
+    })
 }
 
 /// Replaces `path` atomically with a file of mode 0600. The file is not fsynced.

@@ -6,6 +6,7 @@ pub mod confirmation_file;
 mod confirmed_block;
 pub mod data_dir;
 pub mod disk_space;
+pub mod file_copies;
 pub mod owner_file;
 pub mod ownership;
 pub mod receipt_file;

@@ -24,9 +24,8 @@ use wildgate_control::temporary_dir::TemporaryDataDir;
 use wildgate_control::{
     ControlClient, DataDir, NetworkDescriptor, NetworkState, ProcessState, Role, StopSignals,
 };
-use wildgate_directory::data_dir::{
-    FORMAT_VERSION, open_log, remove_directory, remove_file, write_json, write_json_durably,
-};
+use wildgate_directory::data_dir::{FORMAT_VERSION, open_log, remove_directory, remove_file, write_json};
+use wildgate_directory::file_copies::{store_file_copies, write_json_with_copy};
 use wildgate_plan::READY_TIMEOUT;
 use wildgate_types::ByteArray;
 use wildgate_types::counts::{format_count, select_form};
@@ -130,6 +129,9 @@ async fn open_directory(
         }
     };
     lock.record_owner(&data_dir)?;
+    if !request.is_temporary {
+        store_file_copies(&data_dir)?;
+    }
     rustix::stdio::dup2_stderr(open_log(&data_dir.get_supervisor_log_path())?)?;
     // Clients take the file's presence as readiness.
     remove_file(&data_dir.get_descriptor_path())?;
@@ -148,7 +150,7 @@ fn write_rendezvous_file(
         is_unstarted,
         network,
     };
-    write_json_durably(&data_dir.get_rendezvous_path(), &file).map(|()| file)
+    write_json_with_copy(data_dir, &data_dir.get_rendezvous_path(), &file).map(|()| file)
 }
 
 /// Takes the port and the directory, and returns the network that is stored there.

@@ -17,6 +17,7 @@ use wildgate_directory::data_dir::{
     create_directories, is_present, list_directory, read_versioned_json, remove_directory,
     remove_empty_directory, remove_file, write_json_durably,
 };
+use wildgate_directory::file_copies::restore_absent_files;
 
 use crate::share::Share;
 
@@ -40,7 +41,8 @@ pub(crate) struct MachineDirectory {
 /// Removes the files that a network has in `data_dir`, except `.gitignore`, which may be the user's.
 pub(crate) fn remove_network_files(data_dir: &DataDir) -> Result<()> {
     let subdirectories = [data_dir.get_key_dir(), data_dir.get_log_dir()];
-    // Without it, what an interrupted removal leaves is not taken for a machine that has run.
+    // Without the history, what an interrupted removal leaves is not taken for a machine that has run.
+    remove_directory(&data_dir.get_copy_dir())?;
     remove_file(&data_dir.get_history_path())?;
     for directory in subdirectories.iter().map(AsRef::as_ref).chain([data_dir.get_path()]) {
         for path in list_directory(directory)? {
@@ -70,6 +72,7 @@ impl MachineDirectory {
             "{} is in use by another `wildgate join`; use another --data-dir",
             path.display()
         );
+        restore_absent_files(&data_dir)?;
         let join_path = path.join(JOIN_FILE_NAME);
         let owner: Option<JoinFile> =
             is_present(&join_path)?.then(|| read_versioned_json(&join_path)).transpose()?;

@@ -13,6 +13,7 @@ use wildgate_control::control_client::create_instance_client;
 use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::hard_links::separate_hard_links;
 use wildgate_control::history::MachineHistory;
+use wildgate_control::key_repair::repair_key_files;
 use wildgate_control::launcher::{LaunchRequest, LaunchResponse, NetworkSnapshot};
 use wildgate_control::launcher_pipe::{
     LAUNCHER_CLOSE_TIMEOUT, LauncherPipe, leave_launcher_group, send_launch_result, send_to_launcher,
@@ -24,8 +25,8 @@ use wildgate_control::snapshot::remove_interrupted_restore;
 use wildgate_control::temporary_dir::TemporaryDataDir;
 use wildgate_directory::data_dir::{
     DataDir, KeyFile, ignore_not_found, is_present, open_log, remove_empty_directory, remove_file,
-    write_json_durably,
 };
+use wildgate_directory::file_copies::{store_file_copies, write_json_with_copy};
 use wildgate_directory::ownership::switch_to_network_owner;
 use wildgate_directory::role::Role;
 use wildgate_node::process_limits::{check_descriptor_limit, pin_to_cores};
@@ -171,7 +172,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     };
     let is_local =
         |identity: &Peer| addresses.get_machine(*identity, &plan.lasting) == addresses.settings.machine;
-    addresses.settings.repair_key_files(data_dir)?;
+    repair_key_files(data_dir, &addresses.settings, !request.is_temporary)?;
     let mut identities = Vec::new();
     for identity in addresses.settings.scenario.list_processes().filter(is_local) {
         // A replacement lacks the key of a gateway that its predecessor had adopted.
@@ -183,7 +184,10 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     let (control_listener, listeners) = bind_ports(data_dir, &mut addresses, &identities)?;
     // Only now, so that a port that cannot be bound does not become the default of the next launch.
     if addresses.settings != stored_settings {
-        write_json_durably(&data_dir.get_settings_path(), &addresses.settings)?;
+        write_json_with_copy(data_dir, &data_dir.get_settings_path(), &addresses.settings)?;
+    }
+    if !request.is_temporary {
+        store_file_copies(data_dir)?;
     }
     let is_new_instance = stored_settings.instance_id.is_some()
         && addresses.settings.instance_id != stored_settings.instance_id;

@@ -73,6 +73,30 @@ impl NodeKeys {
         Some(ByteArray(public_key.mul_clamped(self.transport.0).0)).filter(|secret| secret.0 != [0; 32])
     }
 
+    /// Whether `genesis` lists the public key of each secret that `owner` uses. See `get_share_index`.
+    pub fn matches_genesis(&self, genesis: &Genesis, owner: Peer, has_duplicate_share: bool) -> bool {
+        let derive_signing_key = || Ed25519Signer::new(&self.ed25519).derive_public_key();
+        genesis.get_transport_key(owner) == Some(self.derive_transport_key())
+            && match owner {
+                Peer::Validator(index) => {
+                    let version = genesis.parse_format_version().ok();
+                    let signer = version.and_then(|version| VoteSigner::new(version, &self.bls));
+                    signer.map(|signer| signer.prove_possession().0)
+                        == Some(genesis.validators[index.to_usize()].voting_key)
+                }
+                Peer::Producer(index) => {
+                    genesis.writers[index.to_usize()].signing_key == derive_signing_key()
+                }
+                Peer::Operator(index) => {
+                    let share_owner =
+                        &genesis.operators[get_share_index(index, has_duplicate_share).to_usize()];
+                    genesis.operators[index.to_usize()].signing_key == derive_signing_key()
+                        && BlsSigner::new(&self.bls).map(|signer| signer.derive_public_key())
+                            == Some(share_owner.public_share)
+                }
+            }
+    }
+
     /// The genesis entry of the validator that has these keys, which must be derived ones.
     pub fn build_validator(&self, version: FormatVersion) -> GenesisValidator {
         let signer = VoteSigner::new(version, &self.bls).expect("a derived scalar is not zero");

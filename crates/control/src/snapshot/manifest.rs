@@ -104,12 +104,19 @@ fn find_key(
         return Ok(key);
     }
     let path = find_existing(machine_dirs.iter().map(|data_dir| data_dir.get_key_path(owner)))?;
-    KeyFile::read_from(&path.with_context(|| {
+    let path = path.with_context(|| {
         format!(
             "{} does not exist; for a network on several machines, set --data-dir to the directory that `wildgate init` wrote, or that of the command with --machines",
             machine_dirs[0].get_key_path(owner).display()
         )
-    })?)
+    })?;
+    let key = KeyFile::read_from(&path)?;
+    ensure!(
+        key.keys.matches_genesis(genesis, owner, settings.has_duplicate_share),
+        "{} is damaged; `wildgate up` restores it from its copy",
+        path.display()
+    );
+    Ok(key)
 }
 
 fn read_settings_and_keys(machine_dirs: &[DataDir], genesis: &Genesis) -> Result<(Settings, Vec<KeyFile>)> {
