@@ -62,15 +62,16 @@ def test_trace_of_a_test_has_its_reads_by_key_prefix(run, tmp_path):
 
 def test_failed_pytest_test_lacks_the_fault_of_a_passed_one_without_keys(tmp_path):
     (tmp_path / "test_app.py").write_text("""
-import os, urllib.request
+import os, pytest, urllib.request
 
 def test_read():
-    urllib.request.urlopen(os.environ["WILDGATE_URL"] + "/v1/records").read()
+    with pytest.raises(urllib.request.HTTPError):
+        urllib.request.urlopen(os.environ["WILDGATE_URL"] + "/v1/records")
 
 def test_failure():
     assert False
 """)
-    (tmp_path / "scenario.toml").write_text('validators = 4\n[[faults]]\ntype = "shorten_page"')
+    (tmp_path / "scenario.toml").write_text('validators = 4\n[[faults]]\ntype = "refuse_read"')
     command = [sys.executable, "-m", "pytest", "--tb=short", "test_app.py"]
     output = run_process(BINARY, "run", "--scenario=scenario.toml", "--", *command, cwd=tmp_path).stdout
     require_setup("1 failed, 1 passed" in output and "wildgate network" in output, output)
