@@ -41,6 +41,27 @@ So every pipeline that relied on `--fail-on-findings` for a late bet or a retry 
 Those defects are common, and the correct apps above are rare and are told at once what to set. A missed defect tells nobody. Assuming all four facts by default was no way out: it proved a
 `duplicate_write` for a regression test's correct app, which repeats equal bets on purpose.
 
+## Four further directions
+
+A later tester proposed one rule for each row. None was built, because each takes the proof from a common defect, which an existing test shows with the same requests.
+
+| Direction | The defect that would pass |
+|---|---|
+| Suspect a bet whose `data` conflicts with the draw's | A late bet, if both records have a member such as `time` or `player`. No test has those members, but the level would also depend on the load, under which the trace omits the text. |
+| Prove only bets, draws and writes with an operation | A repeated payout or debit (`copy_of_a_replaceable_record_is_a_duplicate_but_not_abandoned`) |
+| Count a lookup after the copy | The tutorial's `no_key`, and any duplicate of an app that reads its log (`test_duplicate_write_is_proven_across_a_gateway_crash`) |
+| Prove a storm only on one connection or with one operation | A loop around a call that opens a connection (`test_slow_retry_loop_is_no_retry_storm`) |
+
+So these findings stay proven, and their text now states the assumption and the remedy. A test for each checks that the remedy works; for the storm it had not.
+
+Nine other false findings had three causes, and none needed an assumption:
+
+| Cause | Findings | Rule now |
+|---|---|---|
+| An operation was taken for one write with its own reads | Two writes of one action; a consumer's stream; a redundant stream | It names a write only with its kinds and keys. A different operation proves nothing about a read. |
+| Only one form of an answer counted | A truncated 200; the 422 of a claim; a proof from the gateway | Whatever may have told the app leaves the finding suspected. |
+| The trace lacked a fact | The connection limit; a machine's reboot; a lottery on demand | The node records it. |
+
 ## The hole cards' `needless_allow_late`
 
 The correct hole cards had this suspected finding in 19 of 20 seeds. The rule was right. One test played a cheating dealer by passing a public `round` to `submit_draw`, which means "resend", so the SDK set `allow_late`

@@ -4,6 +4,8 @@ Found by a model tester. Without the headers, the same app is only suspected.
 
 **Cause.** `LostWrite::add_read` ignores a read with another operation, but one stream serves many writes.
 
-**Open.** No fix has been tried. Any stream should count as a read.
+**Fix.** A read with another operation counts as one without any, also for one recovery page that settles many writes. Only the write's own operation resolves it.
 
-**Test.** `test_writer_that_learns_its_outcome_from_its_stream`, an expected failure.
+**Cost.** A test's read with its own operation leaves the finding suspected. `User-Agent: wildgate-internal` still separates it.
+
+**Test.** `test_writer_that_learns_its_outcome_from_its_stream`; `only_a_read_with_its_operation_is_certainly_the_writers_lookup`, which expected the proven finding before.

@@ -4,6 +4,6 @@ Found by a model tester. Two players placed equal bets, and the first lost its r
 
 **Cause.** `LostWrite::check_copies` counts only a lookup before the copy.
 
-**Open.** No fix has been tried. A later one could leave it suspected.
+**A limit.** These are the requests of a retry under a new key, followed by a read, so [no rule removes the finding](../trace-assumptions.md#four-further-directions) without passing that defect. It stays proven, and now states its assumption and the remedy: `Wildgate-Operation`.
 
-**Test.** `test_lookup_after_an_equal_record_of_another_player`, an expected failure.
+**Test.** `lookup_after_an_equal_record_of_another_player_needs_operations`; `test_lookup_after_an_equal_record_of_another_operation`.

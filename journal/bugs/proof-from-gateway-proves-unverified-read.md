@@ -4,6 +4,8 @@ Found by a model tester. The app read a page from a validator, and its proof fro
 
 **Cause.** `DirectReads` accepts only a proof from the same node.
 
-**Open.** No fix has been tried. A proof from any node should count.
+**Fix.** A proof from another node leaves the finding suspected. Withdrawing it would let a test's own proof erase the finding.
 
-**Test.** `test_record_of_a_validator_with_a_proof_of_the_gateway`, an expected failure.
+**Cost.** An app that trusts a validator, and reads a proof for another purpose, is only suspected.
+
+**Test.** `test_record_of_a_validator_with_a_proof_of_the_gateway`.

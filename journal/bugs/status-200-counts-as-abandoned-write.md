@@ -4,6 +4,8 @@ Found by a model tester. The app never read the truncated body. `explore` always
 
 **Cause.** `End::is_outcome_unknown` ignores that the status was sent.
 
-**Open.** No fix has been tried. The finding should be suspected.
+**Fix.** `End::may_be_confirmation` treats a truncated 200 as it does a receipt after a half-close: both findings are suspected.
 
-**Test.** `test_writer_that_reads_only_the_status`, an expected failure.
+**Cost.** An app that mishandles only a truncated receipt needs `Wildgate-Operation` for a proven duplicate. `lose_response` proves it as before.
+
+**Test.** `test_writer_that_reads_only_the_status`.

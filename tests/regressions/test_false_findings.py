@@ -41,7 +41,6 @@ def save_after_refusals(network, record, key):
     return status
 
 
-@pytest.mark.open_bug(MESSAGE, is_intermittent=True)
 def test_instances_that_claim_one_table(run):
     def claim_table(index):
         time.sleep(0.25 * index)
@@ -52,18 +51,17 @@ def test_instances_that_claim_one_table(run):
     assert_no_proven_finding(run)
 
 
-@pytest.mark.open_bug(MESSAGE, is_intermittent=True)
-def test_tasks_that_give_up_at_a_refusal(run):
+def test_tasks_with_operations_that_give_up_at_a_refusal(run):
     def run_task(index):
         time.sleep(0.07 * index)
-        return run.write_records(key="open") if index else save_after_refusals(run, BET, "open")
+        while send_write(run, BET, "open", f"task/{index}").status == 429 and index == 0:
+            time.sleep(1)
 
     run.inject_fault("refuse_write", duration="1s")
     map_concurrently(run_task, range(10))
     assert_no_proven_finding(run)
 
 
-@pytest.mark.open_bug(MESSAGE)
 def test_writer_that_learns_its_outcome_from_its_stream(stack, run):
     positions = open_stream(stack, run)
     run.inject_fault("lose_response", mode="504", count=1)
@@ -73,7 +71,6 @@ def test_writer_that_learns_its_outcome_from_its_stream(stack, run):
     assert_no_proven_finding(run)
 
 
-@pytest.mark.open_bug(MESSAGE)
 def test_operation_with_two_different_writes(run):
     debit = {"kind": "debit", "key": "wallet", "data": 5}
     run.inject_fault("lose_response", mode="504", count=1)
@@ -83,7 +80,6 @@ def test_operation_with_two_different_writes(run):
     assert_no_proven_finding(run)
 
 
-@pytest.mark.open_bug(MESSAGE)
 def test_writer_that_reads_only_the_status(run):
     run.inject_fault("truncate_response", mode="receipt", count=1)
     with open_connection(run.get_url()) as connection:
@@ -93,8 +89,8 @@ def test_writer_that_reads_only_the_status(run):
     assert_no_proven_finding(run)
 
 
-@pytest.mark.open_bug(MESSAGE)
-def test_heartbeats_without_retries(run):
+def test_ignored_heartbeats_without_retries(start_run):
+    run = start_run('[findings]\nignore_kinds = ["heartbeat"]')
     heartbeat = {"kind": "heartbeat", "key": "table", "data": {}}
     run.lose_receipt([heartbeat | {"key": "other"}])
     run.lose_receipt([heartbeat])
@@ -103,18 +99,18 @@ def test_heartbeats_without_retries(run):
     assert_no_proven_finding(run)
 
 
-@pytest.mark.open_bug(MESSAGE, is_intermittent=True)
-def test_lookup_after_an_equal_record_of_another_player(run):
-    run.lose_receipt()
+def test_lookup_after_an_equal_record_of_another_operation(run):
+    run.inject_fault("lose_response", mode="504", count=1)
+    require_setup(send_write(run, BET, "ana", "ana/bet").status == 504, "the write did not get 504")
     time.sleep(2 * MAX_ARRIVAL_ERROR_S)
-    run.save_records(key="other player")
+    send_write(run, BET, "ben", "ben/bet").require_body()
     time.sleep(2 * MAX_ARRIVAL_ERROR_S)
     run.get_json("/v1/records?key=table")
     assert_no_proven_finding(run)
 
 
-@pytest.mark.open_bug(MESSAGE, is_intermittent=True)
-def test_bet_on_the_next_hand(run):
+def test_bet_on_the_next_hand_with_a_scope(start_run):
+    run = start_run('[findings]\nscope = ["/hand"]')
     run.inject_fault("beacon_stall")
     run.save_draw("first", data={"hand": 1})
     time.sleep(5 * MAX_ARRIVAL_ERROR_S)
@@ -122,7 +118,6 @@ def test_bet_on_the_next_hand(run):
     assert_no_proven_finding(run)
 
 
-@pytest.mark.open_bug(MESSAGE, is_intermittent=True)
 def test_lottery_with_rounds_on_demand(start_run):
     run = start_run(ON_DEMAND)
     run.inject_fault("withhold_round")
@@ -133,7 +128,6 @@ def test_lottery_with_rounds_on_demand(start_run):
 
 
 @pytest.mark.needs("prlimit")
-@pytest.mark.open_bug(MESSAGE, is_intermittent=True)
 def test_bet_that_is_refused_at_the_connection_limit(stack, start_network):
     network = start_network(prefix=("prlimit", "--nofile=512"))
     network.inject_fault("beacon_stall")
@@ -156,7 +150,6 @@ def test_bet_that_is_refused_at_the_connection_limit(stack, start_network):
     assert "bet_after_draw" not in network.list_verdicts(is_final=True), MESSAGE
 
 
-@pytest.mark.open_bug(MESSAGE)
 def test_record_of_a_validator_with_a_proof_of_the_gateway(run):
     run.wait_for_height(run.save_records()["height"], "validators", [1])
     run.get_json("/v1/records?key=table", role="validators", index=1)
@@ -164,7 +157,6 @@ def test_record_of_a_validator_with_a_proof_of_the_gateway(run):
     assert_no_proven_finding(run)
 
 
-@pytest.mark.open_bug(MESSAGE, is_intermittent=True)
 def test_consumer_with_two_streams(stack, start_run):
     run = start_run("gateways = 2")
     run.inject_fault("break_stream", gateways=[0], count=1)

@@ -32,7 +32,6 @@ def test_gateway_memory_during_fsync_stall(start_network):
     assert network.retry_write().status == 200
 
 
-@pytest.mark.open_bug("the supervisor keeps every retry")
 def test_supervisor_keeps_every_retry_of_outage(network):
     def measure_retries():
         for _ in range(3):
@@ -45,7 +44,6 @@ def test_supervisor_keeps_every_retry_of_outage(network):
     assert last_mib - first_mib < 15, f"the supervisor keeps every retry: from {first_mib} to {last_mib} MiB"
 
 
-@pytest.mark.open_bug("each record visits every lost write")
 def test_checker_is_quadratic_in_equal_records(network):
     def read_user_ticks():
         network.list_verdicts()

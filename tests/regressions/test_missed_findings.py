@@ -3,8 +3,6 @@
 import itertools
 import time
 
-import pytest
-
 from harness.conditions import map_concurrently, repeat_in_background, require_setup
 from harness.records import BET, MAX_ARRIVAL_ERROR_S
 
@@ -24,7 +22,6 @@ def test_reads_from_each_validator_in_turn(run):
     assert list_findings(run, "unverified_read"), MESSAGE
 
 
-@pytest.mark.open_bug(MESSAGE)
 def test_late_bet_without_the_pointer_of_scope(start_run):
     run = start_run('[findings]\nscope = ["/hand"]')
     run.inject_fault("beacon_stall")
@@ -34,7 +31,6 @@ def test_late_bet_without_the_pointer_of_scope(start_run):
     assert list_findings(run, "bet_after_draw"), MESSAGE
 
 
-@pytest.mark.open_bug(MESSAGE, is_intermittent=True)
 def test_bet_while_a_late_draw_waits_for_its_cutoff(start_run):
     run = start_run('beacon_period = "1s"\n[[faults]]\ntype = "expire_round"\nmode = "late"\nkey = "table/*"')
     slot_keys, late_bet_keys = (f"slot/{index}" for index in itertools.count()), set()

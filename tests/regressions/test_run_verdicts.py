@@ -77,7 +77,6 @@ def test_reboot_of_the_controller_keeps_an_untested_fault(start_fleet_run):
     assert run.finish_run()["verdict"] != "passed"
 
 
-@pytest.mark.open_bug("a timely bet is proven late", is_intermittent=True)
 def test_reboot_of_a_gateways_machine_proves_no_late_bet(start_fleet_run):
     fleet, joins, run, network = start_fleet_run(4, "validators = 4\ngateways = 2")
     network.inject_fault("beacon_stall")

@@ -7,6 +7,7 @@
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -339,6 +340,14 @@ impl BeaconLedger {
     /// Whether a draw of any producer waits for a header that covers it.
     pub fn has_uncovered_draw(&self) -> bool {
         !self.cutoffs.get_uncovered_batches().is_empty()
+    }
+
+    /// For each producer, the heights from the first to the last of its draws that wait for a cutoff.
+    pub fn list_uncovered_heights(&self) -> impl Iterator<Item = Range<u64>> {
+        self.cutoffs.get_uncovered_batches().values().filter_map(|batches| {
+            let (first, last) = (batches.list_from(Height(1)).next()?, batches.list_descending().next()?);
+            Some(first.height.0..last.height.0 + 1)
+        })
     }
 
     /// The hash of the block at `height`, if one of its draws waits for a cutoff.

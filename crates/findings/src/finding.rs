@@ -38,14 +38,15 @@ pub enum FindingName {
     /// The app saved the same records again under another idempotency key, or none, after an unknown outcome
     ///
     /// It applies within 60 s of that outcome. It is only suspected if a page served the first copy in
-    /// between, or if the app saves those records at other times too.
+    /// between, if the app saves those records at other times too, or if a truncated response had status 200.
+    /// Writes with one `Wildgate-Operation` need only the same kinds and keys.
     DuplicateWrite,
     /// The app never learned the outcome of a write, by a retry or by reading it back
     ///
     /// It is only suspected if a read served the write, or while the app may still retry: for 1.2 s, or three
-    /// times its longest pause. It is also only suspected if another record with its `kind` and `key` may
-    /// have replaced it, unless it is a bet or a draw. A write that the app cancels within 1 s is not
-    /// abandoned.
+    /// times its longest pause. It is also only suspected if a truncated response had status 200, or if another
+    /// record with its `kind` and `key` may have replaced it, unless it is a bet or a draw. A write that the app
+    /// cancels within 1 s is not abandoned.
     AbandonedWrite,
     /// The app saved two draws with one `id` and `key`
     ///
@@ -60,20 +61,21 @@ pub enum FindingName {
     /// The app first sent a bet after a draw on its key was saved, while that draw was pending
     ///
     /// It is only suspected if the bet may have arrived earlier or may be a retry, if its key has several
-    /// draws and no `scope` is set, or if only the bet has a pointer of `scope`. A lottery, whose draw names a
-    /// round at least two after `next_draw_round`, may take bets until that round is due.
+    /// draws and no `scope` is set, or if only one of the two has a pointer of `scope`. A lottery, whose draw
+    /// names a round at least two after `next_draw_round`, may take bets until that round is due. With rounds on
+    /// demand that is at once, so its bets are suspected.
     BetAfterDraw,
     /// The app took records, heights, draws or values from one validator or operator
     ///
     /// The app read no proof, and did not compare the answers of `f + 1` validators or two operators. It is
-    /// only suspected for a beacon round, whose signature the app may verify, and if enough nodes gave
-    /// different positions at different times. It is reported once for each key.
+    /// only suspected for a beacon round, whose signature the app may verify, if it read a proof from another
+    /// node, and if enough nodes gave different positions at different times. It is reported once for each key.
     UnverifiedRead,
     /// The app repeated a refused request many times before its `Retry-After` had passed
     ///
     /// That is 8 times with one idempotency key, or 50 times on one connection. It is only suspected if
-    /// several attempts then succeed, or none does, as with separate tasks. Tasks that share a key, and of
-    /// which all but one give up, count as proven.
+    /// the attempts differ in their records, or if several then get an answer or none does, as with separate
+    /// tasks. Requests with different values of `Wildgate-Operation` are no repeats.
     RetryStorm,
     /// The app waited for an overdue draw, and never got its outcome
     ///
@@ -90,7 +92,8 @@ pub enum FindingName {
     NeedlessAllowLate,
     /// The app resumed a stream beyond a record that it had not received
     ///
-    /// It is proven only if both streams have the same `Wildgate-Operation`.
+    /// It is proven only if both streams have the same `Wildgate-Operation`. A record that any stream of that
+    /// operation has sent counts as received.
     SkippedEvents,
 }
 

@@ -318,8 +318,7 @@ fn create_observer(
             let commit = Arc::from(commit);
             log.push_commit(Arc::clone(&commit));
             for block in &commit.segment.blocks {
-                commit_tracer.record_commit(block);
-                chain_index.append_block(block);
+                chain_index.append_observed_block(block, |ledger| commit_tracer.record_commit(block, ledger));
             }
         }
         ChainEvent::ViewEntered { view, leader } => {

@@ -1,11 +1,13 @@
-//! Records what the trace needs of the log: commits, ready rounds, and the batches that were open at a crash.
+//! Records what the trace needs of the log: commits, ready rounds, cutoffs, and the batches that were open at a crash.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::runtime::Handle;
+use wildgate_beacon::BeaconLedger;
 use wildgate_findings::convert_leaf_hash;
 use wildgate_node::tracer::{get_monotonic_time_us, get_trace_header, record_event};
 use wildgate_trace::{Event, GapCause};
@@ -25,13 +27,15 @@ pub(crate) struct CommitTracer {
     beacon_lag: u64,
     /// The rounds that are committed and not ready, each with the height of its entry.
     shallow_rounds: VecDeque<(Height, u64)>,
+    /// Of this process's last `Event::Commit`.
+    uncovered_heights: Option<Vec<Range<u64>>>,
 }
 
 impl CommitTracer {
     /// `log` ends at `height`.
     pub fn new(committee: &Committee, log: &LocalLog, height: Height) -> Self {
         let beacon_lag = committee.get_parameters().beacon_lag.into();
-        let mut tracer = Self { beacon_lag, shallow_rounds: VecDeque::new() };
+        let mut tracer = Self { beacon_lag, shallow_rounds: VecDeque::new(), uncovered_heights: None };
         let shallow_heights = (height.0.saturating_sub(beacon_lag) + 1..=height.0).map(Height);
         shallow_heights
             .filter_map(|height| log.read_block(height))
@@ -44,15 +48,20 @@ impl CommitTracer {
             .extend(block.list_beacon_entries().map(|entry| (block.get_height(), entry.round.0)));
     }
 
-    /// Takes each block in order, before any response depends on it.
-    pub fn record_commit(&mut self, block: &Block) {
+    /// Takes each block in order, before any response depends on it. `ledger` ends with it.
+    pub fn record_commit(&mut self, block: &Block, ledger: &BeaconLedger) {
         self.add_rounds(block);
         let height = block.get_height().0;
         let ready_count =
             self.shallow_rounds.partition_point(|(entry, _)| entry.0 + self.beacon_lag <= height);
-        if ready_count > 0 || block.list_headers().any(|header| header.draw_count > 0) {
+        let uncovered_heights = Vec::from_iter(ledger.list_uncovered_heights());
+        if ready_count > 0
+            || self.uncovered_heights.as_ref() != Some(&uncovered_heights)
+            || block.list_headers().any(|header| header.draw_count > 0)
+        {
             let ready_rounds = self.shallow_rounds.drain(..ready_count).map(|(_, round)| round).collect();
-            record_event(Event::Commit { height, ready_rounds });
+            self.uncovered_heights = Some(uncovered_heights.clone());
+            record_event(Event::Commit { height, ready_rounds, uncovered_heights });
         }
     }
 }

@@ -62,7 +62,7 @@ pub(crate) async fn post_records(
     let start_time = Instant::now();
     let records = received.as_ref().map_or(&[][..], |received| &received.write.request.records);
     let key = parse_idempotency_key(&parts.headers).ok().flatten();
-    let mut traced = gateway.write_tracer.start_write(&gateway.chain_index, &parts, key, records);
+    let mut traced = gateway.write_tracer.start_write(&gateway, &parts, key, records);
     let acceptance = match received {
         Ok(received) => admit_write(&gateway, &parts.headers, received, traced.connection, start_time).await,
         Err(problem) => Err(problem),
@@ -88,7 +88,7 @@ pub(crate) async fn trace_waiting_write(gateway: Arc<Gateway>, request: Request)
         && write.refusal.is_none()
     {
         let (key, records) = (write.request.idempotency_key.as_deref(), &write.request.records);
-        gateway.write_tracer.record_waiting_write(&gateway.chain_index, &parts, key, records);
+        gateway.write_tracer.record_waiting_write(&gateway, &parts, key, records);
     }
     Response::default()
 }

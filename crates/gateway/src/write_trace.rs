@@ -11,11 +11,12 @@ use wildgate_http::{check_delivery, measure_arrival};
 use wildgate_node::get_unix_time_ms;
 use wildgate_node::tracer::{TraceConfig, record_event, record_request};
 use wildgate_payload::Record;
-use wildgate_server::{ChainIndex, TracedRequest, convert_receipt, describe_request};
+use wildgate_server::{LogSource, TracedRequest, convert_receipt, describe_request};
 use wildgate_trace::{Delivery, Event, Request, RoundTiming, Write};
 use wildgate_types::{Round, TokenBucket};
 
 use crate::request_faults::AttemptFaults;
+use crate::state::Gateway;
 use crate::write_table::{Admission, SavedWrite};
 
 /// A record's text is most of its entry, and no rule reads it. So only 500 records a second have it, after a burst.
@@ -45,16 +46,20 @@ fn parse_call_header(headers: &HeaderMap) -> [Option<u64>; 2] {
     })
 }
 
-fn measure_round_timing(index: &ChainIndex, round: Round) -> RoundTiming {
-    let unix_ms = get_unix_time_ms();
-    index.read_ledger(|ledger| {
+fn measure_round_timing(gateway: &Gateway, round: Round) -> RoundTiming {
+    let (unix_ms, taken_round) = (get_unix_time_ms(), gateway.get_taken_round());
+    gateway.chain_index.read_ledger(|ledger| {
         let (policy, convert_time) = (ledger.get_policy(), |ms| i64::try_from(ms).unwrap_or(i64::MAX));
         let due_in_ms =
             policy.get_due_time_ms(round).map(|due_ms| convert_time(due_ms) - convert_time(unix_ms));
+        let next_round = match due_in_ms {
+            Some(_) => policy.get_first_draw_round(unix_ms),
+            None => ledger.find_next_draw_round(unix_ms, taken_round),
+        };
         RoundTiming {
             due_in_ms,
             // One round more than the earliest is a margin, and no schedule.
-            is_scheduled: due_in_ms.is_some() && round > policy.get_first_draw_round(unix_ms).get_next(),
+            is_scheduled: round > next_round.get_next(),
             is_ready: ledger.get_published_round(round).is_some(),
         }
     })
@@ -68,7 +73,7 @@ impl WriteTracer {
 
     fn describe_write(
         &self,
-        index: &ChainIndex,
+        gateway: &Gateway,
         parts: &Parts,
         key: Option<&str>,
         records: &[Record],
@@ -77,7 +82,7 @@ impl WriteTracer {
         let cost = TEXT_INTERVAL * records.len().min(MAX_TEXT_COUNT) as u32;
         let includes_text = self.text_budget.lock().reserve_cost(time, cost, burst);
         let [call_age_ms, seen_height] = parse_call_header(&parts.headers);
-        let get_timing = |round| measure_round_timing(index, round);
+        let get_timing = |round| measure_round_timing(gateway, round);
         let write = Write {
             idempotency_key: key.map(Into::into),
             call_age_ms,
@@ -91,12 +96,12 @@ impl WriteTracer {
     /// Call it in the request's handler. `records` is empty if the body was not parsed.
     pub fn start_write(
         &self,
-        index: &ChainIndex,
+        gateway: &Gateway,
         parts: &Parts,
         key: Option<&str>,
         records: &[Record],
     ) -> TracedWrite {
-        let request = self.describe_write(index, parts, key, records);
+        let request = self.describe_write(gateway, parts, key, records);
         // Only the rules about bets and draws are worth a system call for a closer bound.
         let reads_socket = request.write.iter().flat_map(|write| &write.records).any(|record| {
             record.draw.is_some() || self.settings.bet_kinds.iter().any(|kind| *kind == record.kind)
@@ -111,12 +116,12 @@ impl WriteTracer {
     /// Records a pipelined write before its turn, since its client may retry it elsewhere.
     pub fn record_waiting_write(
         &self,
-        index: &ChainIndex,
+        gateway: &Gateway,
         parts: &Parts,
         key: Option<&str>,
         records: &[Record],
     ) {
-        let mut request = self.describe_write(index, parts, key, records);
+        let mut request = self.describe_write(gateway, parts, key, records);
         request.write.iter_mut().for_each(|write| write.is_waiting = true);
         record_request(request, measure_arrival(true));
     }

@@ -189,6 +189,11 @@ impl UnreadGap {
     }
 }
 
+/// Records that the trace lacks the calling handler's request.
+pub(crate) fn record_unread_request() {
+    drop(UnreadGap::start_gap(*measure_arrival(true).start()));
+}
+
 impl Drop for UnreadGap {
     fn drop(&mut self) {
         record_event(Event::GapEnd { cause: GapCause::UnreadBytes });

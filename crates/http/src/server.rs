@@ -158,6 +158,10 @@ where
 
     fn check_access(&self, request: &Request<Body>, admission: ConnectionAdmission) -> Result<(), Problem> {
         if admission == ConnectionAdmission::Refused {
+            // The retry of this write must not count as its first attempt.
+            if request.method() == Method::POST && self.write_route.is_some() {
+                crate::arrival::record_unread_request();
+            }
             let limit = self.access.max_connection_count;
             return Err(Problem::create_unavailable(format!(
                 "this node already has its limit of {limit} HTTP connections"

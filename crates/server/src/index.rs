@@ -74,9 +74,15 @@ impl ChainIndex {
 
     /// Appends the block at the height after `get_committed_height`.
     pub fn append_block(&self, block: &Block) {
+        self.append_observed_block(block, |_| {});
+    }
+
+    /// Calls `observe_ledger` after the ledger has taken `block`, and before any reader sees that.
+    pub fn append_observed_block(&self, block: &Block, observe_ledger: impl FnOnce(&BeaconLedger)) {
         let mut state = self.state.write();
         state.totals.append_block(block);
         state.ledger.append_block(block);
+        observe_ledger(&state.ledger);
         state.last_append_time = Instant::now();
         drop(state);
         self.committed_height.send_replace(block.get_height());

@@ -86,10 +86,13 @@ pub enum Event {
         hashes: Vec<Fingerprint>,
     },
     /// A gateway has committed `height`, from which `ready_rounds` have been committed for `beacon_lag` heights.
-    /// It may be omitted for a height without a draw and without such a round.
+    /// It may be omitted for a height without a draw, without such a round and without a cutoff.
     Commit {
         height: u64,
         ready_rounds: Vec<u64>,
+        /// For each producer, the heights whose draws have no cutoff yet, and so are pending whatever their rounds.
+        #[serde(default, skip_serializing_if = "is_default")]
+        uncovered_heights: Vec<Range<u64>>,
     },
     /// For the last `age_us` and until the `GapEnd` with this `cause`, the node's requests may be missing.
     /// Only gaps with `UnreadBytes` nest, and a `Crash` ends those and a `Pause`.

@@ -1,8 +1,9 @@
 //! Joins attempts into writes. Attempts with one idempotency key are one write, on any gateway, until the app has its
 //! receipt. An attempt that is not saved may also be the first of a write with an equal record within 60 s, and is so
-//! if both have one `Wildgate-Operation`.
+//! if both have one `Wildgate-Operation`, kind and key.
 
 use std::collections::VecDeque;
+use std::slice;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -80,18 +81,47 @@ impl SavedWrite<'_> {
 #[derive(Default)]
 pub(super) struct AttemptTable {
     writes: HashMap<u64, Write>,
-    /// The ids of the writes with a `deferred_attempt`, by the hash of its operation and of each bet or draw in it.
+    /// The ids of the writes with a `deferred_attempt`, by the purpose and the operation of each bet or draw in it.
     deferred_writes: HashMap<Fingerprint, VecDeque<u64>>,
     /// The attempts that ended without a receipt, and may still be saved.
-    unknown_attempts: HashMap<(Node, RequestId), Arc<Exchange>>,
+    unknown_attempts: HashMap<(Node, RequestId), UnknownAttempt>,
     /// Those of them that a crash has ended, by the hash of their first record, until their gateway has read its log.
     interrupted_attempts: HashMap<Fingerprint, Vec<Arc<Exchange>>>,
     known_positions: RangeSet<u64>,
     height: u64,
 }
 
-fn hash_operation(exchange: &Exchange) -> Option<Fingerprint> {
-    exchange.request.operation.as_ref().map(|operation| hash_value(operation).into())
+/// An attempt that ended without a receipt. An outage can have any number of them for one write.
+struct UnknownAttempt {
+    /// It has no records if there is an `equal_attempt`.
+    exchange: Arc<Exchange>,
+    /// An earlier attempt with its records.
+    equal_attempt: Option<Arc<Exchange>>,
+}
+
+impl UnknownAttempt {
+    fn new(exchange: &Arc<Exchange>, write: &Write) -> Self {
+        let is_equal = |other: &&Arc<Exchange>| {
+            let [hashes, other_hashes] =
+                [exchange, other].map(|attempt| attempt.list_records().iter().map(|record| record.hash));
+            hashes.eq(other_hashes)
+        };
+        let equal_attempt = write.deferred_attempt.as_ref().filter(is_equal).cloned();
+        let exchange =
+            if equal_attempt.is_some() { exchange.copy_exchange(Vec::new()) } else { exchange.clone() };
+        Self { exchange, equal_attempt }
+    }
+
+    fn restore_exchange(self) -> Arc<Exchange> {
+        let Some(attempt) = self.equal_attempt else { return self.exchange };
+        let mut records = attempt.list_records().to_vec();
+        let elapsed_ms = (self.exchange.time_us.saturating_sub(attempt.time_us) / 1_000).cast_signed();
+        for draw in records.iter_mut().filter_map(|record| record.draw.as_mut()) {
+            draw.timing.due_in_ms =
+                draw.timing.due_in_ms.map(|due_in_ms| due_in_ms.saturating_sub(elapsed_ms));
+        }
+        self.exchange.copy_exchange(records)
+    }
 }
 
 impl AttemptTable {
@@ -141,7 +171,8 @@ impl AttemptTable {
         let retry_after_us = u64::from(end.response.retry_after_s.unwrap_or(0)) * SECOND_US;
         write.expiry_us = end.time_us.saturating_add(retry_after_us + RETRY_PERIOD_US);
         if end.is_outcome_unknown() && write.receipt.is_none() {
-            self.unknown_attempts.insert((exchange.node, exchange.request.id), exchange.clone());
+            self.unknown_attempts
+                .insert((exchange.node, exchange.request.id), UnknownAttempt::new(exchange, write));
             if let Some(record) = exchange.list_records().first().filter(|_| end.is_crash) {
                 self.interrupted_attempts.entry(record.hash).or_default().push(exchange.clone());
             }
@@ -161,8 +192,11 @@ impl AttemptTable {
         write.deferred_attempt = Some(exchange.clone());
         let records =
             exchange.list_records().iter().filter(|record| record.draw.is_some() || settings.is_bet(record));
-        for hash in records.map(hash_purpose).chain(hash_operation(exchange)) {
-            self.deferred_writes.entry(hash).or_default().push_back(exchange.write_id);
+        let list_hashes =
+            |record| [Some(hash_purpose(record)), exchange.hash_operation(slice::from_ref(record))];
+        for hash in records.flat_map(list_hashes).flatten() {
+            let ids = self.deferred_writes.entry(hash).or_default();
+            ids.extend((ids.back() != Some(&exchange.write_id)).then_some(exchange.write_id));
         }
     }
 
@@ -185,8 +219,10 @@ impl AttemptTable {
         let (exchange, id) = (saved.exchange, saved.exchange.write_id);
         let is_earlier =
             |(write, _): &(&Write, _)| write.first.arrival.latest_us < saved.write.first.arrival.latest_us;
-        let operation_writes =
-            hash_operation(exchange).into_iter().flat_map(|hash| self.list_deferred_writes(hash, id));
+        let operation_writes = exchange
+            .hash_operation(slice::from_ref(record))
+            .into_iter()
+            .flat_map(|hash| self.list_deferred_writes(hash, id));
         if let Some((write, _)) = operation_writes.into_iter().find(is_earlier) {
             return (write.first, vec![write]);
         }
@@ -200,7 +236,7 @@ impl AttemptTable {
     }
 
     pub fn take_unknown_attempt(&mut self, node: Node, id: RequestId) -> Option<Arc<Exchange>> {
-        self.unknown_attempts.remove(&(node, id))
+        self.unknown_attempts.remove(&(node, id)).map(UnknownAttempt::restore_exchange)
     }
 
     /// Returns whether the trace has no earlier receipt for the write's records.
@@ -258,9 +294,9 @@ impl AttemptTable {
     /// Returns the earliest first attempt of the writes that are still expected to be saved.
     pub fn expire_writes(&mut self, now_us: u64, context: &Context) -> u64 {
         let is_unsaved = |id| self.writes.get(&id).is_some_and(|write| write.receipt.is_none());
-        self.unknown_attempts.retain(|_, attempt| is_unsaved(attempt.write_id));
+        self.unknown_attempts.retain(|_, attempt| is_unsaved(attempt.exchange.write_id));
         let mut is_held_by_id = HashMap::default();
-        for attempt in self.unknown_attempts.values() {
+        for UnknownAttempt { exchange: attempt, .. } in self.unknown_attempts.values() {
             let fault = attempt.end.get().and_then(|end| end.response.fault);
             *is_held_by_id.entry(attempt.write_id).or_default() |=
                 fault.is_some_and(|id| context.is_fault_active(id));

@@ -40,6 +40,8 @@ pub(super) struct Context {
     pub exit_us: Option<u64>,
     /// The indexes in `gaps` of the crashes after which their node has recorded no request.
     crash_indexes: BTreeMap<Node, usize>,
+    /// The start of each node's pause, until that node records a request.
+    silence_starts_us: BTreeMap<Node, u64>,
     /// The earliest start of a gateway's pause that has not ended.
     pub pause_start_us: Option<u64>,
     faults: BTreeMap<FaultId, Fault>,
@@ -58,6 +60,7 @@ impl Context {
             gaps,
             exit_us,
             crash_indexes,
+            silence_starts_us: BTreeMap::new(),
             pause_start_us,
             faults,
             tests,
@@ -76,7 +79,16 @@ impl Context {
                 self.clock_readings.push((time_us, unix_ms));
             }
             Event::GapStart { cause, age_us } => {
-                self.start_gap(node, cause, time.earliest_us.saturating_sub(age_us))
+                let mut start_us = time.earliest_us.saturating_sub(age_us);
+                match cause {
+                    GapCause::Pause => _ = self.silence_starts_us.insert(node, start_us),
+                    // A lost machine is at first only silent, and its successor cannot date the loss.
+                    GapCause::LostEntries => {
+                        start_us = start_us.min(self.silence_starts_us.remove(&node).unwrap_or(u64::MAX));
+                    }
+                    GapCause::Crash | GapCause::UnreadBytes => {}
+                }
+                self.start_gap(node, cause, start_us)
             }
             Event::GapEnd { cause } => self.end_gap(node, cause, time_us),
             Event::FaultStart { fault, description, effect } => {
@@ -96,6 +108,7 @@ impl Context {
 
     pub fn note_request(&mut self, exchange: &Exchange) {
         self.exit_us.take_if(|exit_us| exchange.arrival.earliest_us > *exit_us);
+        self.silence_starts_us.remove(&exchange.node);
         // A restarted gateway refuses requests, and so records them, long before it has read its log.
         if let Some(index) = self.crash_indexes.remove(&exchange.node) {
             self.gaps[index].times_us.end = self.gaps[index].times_us.end.min(exchange.time_us);

@@ -34,6 +34,8 @@ pub(super) struct DirectReads {
     answers: HashMap<(bool, u64), (u64, BTreeMap<Node, Answer>)>,
     /// The classes for which enough nodes have answered, but with other positions and at other times.
     possibly_compared: BTreeSet<ReadClass>,
+    /// A proof from any node can check the records of any other.
+    has_any_proof: bool,
     /// The time of the last read of each node's latest round.
     latest_reads: BTreeMap<Node, u64>,
     /// The first read of each class with its time; `None` once the app has checked one, by a comparison or by a proof.
@@ -47,6 +49,7 @@ fn is_operator(node: Node) -> bool {
 impl DirectReads {
     pub fn add_read(&mut self, exchange: &Arc<Exchange>, context: &Context) {
         let (node, target, end) = (exchange.node, &exchange.target, exchange.end.get());
+        self.has_any_proof |= target.route == Route::Proof;
         let resource = match target.route {
             _ if matches!(node, Node::Gateway(_)) => return,
             Route::Other => return,
@@ -129,7 +132,13 @@ impl DirectReads {
                 .then_some("whether the app verifies the round's signature itself");
             let comparison_fact =
                 may_be_compared.then_some("whether the app compares answers that it got at different times");
-            let open_fact = round_fact.or(comparison_fact).or(has_gap.then_some(MISSING_ENTRIES));
+            let is_provable =
+                matches!(read.target.route, Route::Records | Route::Stream | Route::Draws | Route::Draw(_));
+            let proof_fact = (is_provable && self.has_any_proof).then_some(
+                "whether the app checks the answer against the proof that it read from another node",
+            );
+            let open_fact =
+                round_fact.or(comparison_fact).or(proof_fact).or(has_gap.then_some(MISSING_ENTRIES));
             report.add_finding((name, open_fact), key, |context| {
                 let others = match BTreeSet::from_iter(reads.iter().map(|(_, read, _)| read.node)).len() - 1 {
                     0 => String::new(),

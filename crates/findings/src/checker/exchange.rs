@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wildgate_trace::{
-    Delivery, Entry, Event, FaultId, Node, RecordSummary, Request, Response, SmolStr, Write,
+    Delivery, Entry, Event, FaultId, Fingerprint, Node, RecordSummary, Request, Response, SmolStr, Write,
 };
 
 use super::hash_value;
@@ -113,7 +113,7 @@ impl Target {
     }
 }
 
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct End {
     pub time_us: u64,
     pub clock_error_us: u32,
@@ -133,6 +133,11 @@ impl End {
     /// Whether the app may not know if this attempt to write is saved.
     pub fn is_outcome_unknown(&self) -> bool {
         self.response.delivery != Delivery::Sent || matches!(self.response.status, None | Some(500 | 504))
+    }
+
+    /// Whether the app may have learned that the write is saved: after its half-close, or from a status without its body.
+    pub fn may_be_confirmation(&self) -> bool {
+        self.response.delivery == Delivery::Unknown || self.response.status == Some(200)
     }
 
     /// Whether the app has learned that the write is saved.
@@ -186,6 +191,29 @@ impl Exchange {
         }
     }
 
+    /// The exchange with `records` in place of its own.
+    pub fn copy_exchange(&self, records: Vec<RecordSummary>) -> Arc<Self> {
+        let exchange = Self::new(self.node, self.time_us, self.clock_error_us, self.copy_request(records));
+        Arc::new(Self { end: self.end.clone(), ..exchange })
+    }
+
+    /// Those that a finding lists.
+    pub fn copy_listed_records(&self) -> Vec<RecordSummary> {
+        self.list_records().iter().take(MAX_LISTED_RECORD_COUNT).cloned().collect()
+    }
+
+    /// Identifies the write of `records` among those of its `Wildgate-Operation`. One action of an app may have several
+    /// writes, which differ in their kinds or keys.
+    pub fn hash_operation(&self, records: &[RecordSummary]) -> Option<Fingerprint> {
+        let operation_hash = hash_value(self.request.operation.as_ref()?);
+        Some(
+            records
+                .iter()
+                .fold(operation_hash, |hash, record| hash_value((hash, &record.kind, &record.key)))
+                .into(),
+        )
+    }
+
     pub fn list_records(&self) -> &[RecordSummary] {
         self.request.write.as_ref().map_or(&[], |write| &write.records)
     }
@@ -234,8 +262,7 @@ impl Exchange {
     pub fn list_entries(&self) -> impl Iterator<Item = Entry> {
         let create_entry =
             |time_us, clock_error_us, event| Entry { time_us, clock_error_us, node: self.node, event };
-        let request =
-            self.copy_request(self.list_records().iter().take(MAX_LISTED_RECORD_COUNT).cloned().collect());
+        let request = self.copy_request(self.copy_listed_records());
         let response = (self.end.get())
             .map(|end| create_entry(end.time_us, end.clock_error_us, Event::Response(end.response.clone())));
         [create_entry(self.time_us, self.clock_error_us, Event::Request(request))].into_iter().chain(response)

@@ -10,11 +10,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use wildgate_trace::{Delivery, FaultEffect, Fingerprint, GapCause, Node, Receipt, RecordSummary, SmolStr};
+use wildgate_trace::{FaultEffect, Fingerprint, GapCause, Node, Receipt, RecordSummary};
 
 use super::attempts::{AttemptTable, SavedWrite, Write};
 use super::context::Context;
 use super::exchange::{Bounds, End, Exchange, Read, Route};
+use super::loss_index::{LossIndex, LossKey};
 use super::recent_records::{RecentRecords, SavedRecord};
 use super::report::{Description, MISSING_ENTRIES, OpenFact, Report};
 use super::{ARRIVAL_TOLERANCE_US, MILLISECOND_US, RETRY_PERIOD_US, SECOND_US, hash_value};
@@ -29,7 +30,7 @@ const MIN_DELAYED_WAIT_US: u64 = 400 * MILLISECOND_US;
 const MAX_LISTED_ATTEMPT_COUNT: usize = 8;
 
 struct LostWrite {
-    /// Those that have ended. The first has an unknown outcome.
+    /// Those that have ended. The first has an unknown outcome, and only it has all records.
     attempts: Vec<Arc<Exchange>>,
     /// When the app may have given up on the first.
     loss_time: Bounds,
@@ -50,8 +51,10 @@ struct LostWrite {
     /// The first page, draw or proof that may be the writer's, and then any such read or stream.
     lookup: Option<(u64, Arc<Exchange>)>,
     is_read: bool,
-    /// A read with the write's `Wildgate-Operation` has served it, or a retry was confirmed.
+    /// A read with the write's `Wildgate-Operation` has served it.
     is_resolved: bool,
+    /// A retry has got the receipt.
+    is_confirmed: bool,
     may_have_receipt: bool,
     open_count: u32,
     last_attempt: (Node, u64),
@@ -61,9 +64,9 @@ struct LostWrite {
 #[derive(Default)]
 pub(super) struct LostWrites {
     writes: HashMap<u64, LostWrite>,
-    /// The ids of `writes` that may still get a copy, by their records' hashes and series, and by their operation.
-    ids_by_hash: HashMap<Fingerprint, BTreeSet<u64>>,
-    ids_by_operation: HashMap<SmolStr, u64>,
+    index: LossIndex,
+    /// By `Exchange::hash_operation`.
+    ids_by_operation: HashMap<Fingerprint, u64>,
     ids_by_position: BTreeMap<u64, u64>,
     /// A write's positions, or its loss, may be recorded after these reads and copies.
     reads: VecDeque<Read>,
@@ -99,13 +102,13 @@ impl LostWrites {
         let Some(lost) = self.writes.get_mut(&id) else { return };
         lost.open_count = write.open_count.saturating_sub(1);
         lost.last_attempt = (exchange.node, end.time_us);
-        lost.may_have_receipt |= end.response.delivery == Delivery::Unknown;
+        lost.may_have_receipt |= end.may_be_confirmation();
         let retry_after_us = u64::from(end.response.retry_after_s.unwrap_or(0)) * SECOND_US;
         lost.longest_pause_us = lost.longest_pause_us.max(retry_after_us);
         lost.attempts.truncate(MAX_LISTED_ATTEMPT_COUNT - 1);
-        lost.attempts.push(exchange.clone());
+        lost.attempts.push(exchange.copy_exchange(exchange.copy_listed_records()));
         let is_never_saved = !end.is_outcome_unknown() && end.has_code("round_due") && lost.receipt.is_none();
-        lost.is_resolved |= end.is_confirmation();
+        lost.is_confirmed |= end.is_confirmation();
         if is_never_saved || (end.is_confirmation() && !lost.is_operation_repeated) {
             self.remove_write(id);
         } else {
@@ -144,6 +147,7 @@ impl LostWrites {
             lookup: None,
             is_read: false,
             is_resolved: false,
+            is_confirmed: false,
             may_have_receipt: false,
             open_count: 0,
             last_attempt: (exchange.node, end.time_us),
@@ -160,9 +164,7 @@ impl LostWrites {
             let mut records = series.iter().flat_map(|series| find_records(*series));
             !records.any(|record| record.is_recurring || !lost.indexes.contains_key(&record.hash))
         });
-        for hash in lost.list_hashes() {
-            self.ids_by_hash.entry(hash).or_default().insert(exchange.write_id);
-        }
+        self.index.add_write(lost.get_key(), &lost.indexes, lost.unreplaced_series.iter().flatten().copied());
         for hash in Vec::from_iter(lost.indexes.keys().copied()) {
             for record in find_records(hash) {
                 let is_earlier = !lost.add_equal_record(record) && lost.may_be_copy(&record);
@@ -170,18 +172,17 @@ impl LostWrites {
             }
         }
         self.ids_by_operation
-            .extend(exchange.request.operation.clone().map(|operation| (operation, exchange.write_id)));
+            .extend(exchange.hash_operation(exchange.list_records()).map(|hash| (hash, exchange.write_id)));
         self.writes.insert(exchange.write_id, lost);
     }
 
     fn remove_write(&mut self, id: u64) {
         let Some(lost) = self.writes.remove(&id) else { return };
         lost.receipt.map(|receipt| self.ids_by_position.remove(&receipt.first_position));
-        for hash in lost.list_hashes() {
-            if self.ids_by_hash.get_mut(&hash).is_some_and(|ids| ids.remove(&id) && ids.is_empty()) {
-                self.ids_by_hash.remove(&hash);
-            }
-        }
+        self.index.remove_write(
+            lost.get_key(),
+            lost.indexes.keys().chain(lost.unreplaced_series.iter().flatten()).copied(),
+        );
     }
 
     pub fn locate_write(&mut self, id: u64, write: &Write) {
@@ -220,7 +221,8 @@ impl LostWrites {
             has_operation: operation.is_some(),
             is_recurring: false,
         };
-        let id = operation.and_then(|operation| self.ids_by_operation.get(operation));
+        let operation_hash = exchange.hash_operation(exchange.list_records());
+        let id = operation_hash.and_then(|hash| self.ids_by_operation.get(&hash));
         if let Some(lost) = id.filter(|id| **id != exchange.write_id).and_then(|id| self.writes.get_mut(id))
             && !lost.is_operation_repeated
         {
@@ -234,27 +236,26 @@ impl LostWrites {
         for (_, position, record) in saved.list_records() {
             let record = create_record(position, record);
             self.recent_records.add_record(record, has_pause);
-            if let Some(ids) = record.series.and_then(|series| self.ids_by_hash.get_mut(&series)) {
-                ids.retain(|id| {
-                    self.writes.get_mut(id).is_some_and(|lost| {
-                        lost.indexes.contains_key(&record.hash)
-                            || !lost.unreplaced_series.remove(&record.series)
-                    })
-                });
+            self.index.replace_series(&record, |id| {
+                self.writes.get_mut(&id).is_none_or(|lost| {
+                    !lost.indexes.contains_key(&record.hash) && lost.unreplaced_series.remove(&record.series)
+                })
+            });
+            if !self.index.contains_hash(record.hash) {
+                continue;
             }
-            let Some(ids) = self.ids_by_hash.get_mut(&record.hash) else { continue };
             let [_, Some(record)] =
                 self.recent_records.find_records(record.hash, has_pause, |id| self.writes.contains_key(&id))
             else {
                 continue;
             };
-            // A write that no further record can change leaves the index, so frequent equal records do not visit it.
-            ids.retain(|id| {
-                self.writes.get_mut(id).filter(|lost| !lost.is_expired(record.arrival)).is_some_and(|lost| {
+            self.index.visit_writes(&record, |id| {
+                let lost = self.writes.get_mut(&id).filter(|lost| !lost.is_expired(record.arrival));
+                lost.is_some_and(|lost| {
                     if lost.add_equal_record(record) {
                         lost.copy_request.get_or_insert_with(|| exchange.clone());
                     }
-                    !lost.is_recurring || lost.copies.len() < lost.count_records()
+                    lost.find_uncopied_index(record.hash).is_some()
                 })
             });
         }
@@ -273,7 +274,6 @@ impl LostWrites {
             .iter()
             .filter(|(id, lost)| lost.receipt.is_none() && attempts.get_write(**id).is_none());
         Vec::from_iter(unsaved.map(|(id, _)| *id)).into_iter().for_each(|id| self.remove_write(id));
-        self.ids_by_hash.retain(|_, ids| !ids.is_empty());
         self.ids_by_operation.retain(|_, id| self.writes.contains_key(id));
     }
 
@@ -284,13 +284,27 @@ impl LostWrites {
     }
 
     pub fn count_items(&self) -> usize {
-        self.writes.len() + self.ids_by_hash.len() + self.reads.len() + self.recent_records.count_records()
+        self.writes.len()
+            + self.index.count_entries()
+            + self.reads.len()
+            + self.recent_records.count_records()
     }
 }
 
 impl LostWrite {
-    fn list_hashes(&self) -> impl Iterator<Item = Fingerprint> {
-        self.indexes.keys().chain(self.unreplaced_series.iter().flatten()).copied()
+    fn get_key(&self) -> LossKey {
+        let attempt = &self.attempts[0];
+        LossKey {
+            has_operation: attempt.request.operation.is_some(),
+            loss_us: self.loss_time.earliest_us,
+            id: attempt.write_id,
+        }
+    }
+
+    /// The index of the first record with `hash` that has no copy. Equal records get their copies in order.
+    fn find_uncopied_index(&self, hash: Fingerprint) -> Option<usize> {
+        let indexes = &self.indexes[&hash];
+        indexes.get(indexes.partition_point(|index| self.copies.contains_key(index))).copied()
     }
 
     fn count_records(&self) -> usize {
@@ -323,9 +337,8 @@ impl LostWrite {
         }
         self.is_recurring |= record.is_recurring;
         let is_later = record.arrival.latest_us >= self.loss_time.earliest_us;
-        let index =
-            self.indexes[&record.hash].iter().find(|index| is_later && !self.copies.contains_key(index));
-        self.copies.extend(index.map(|index| (*index, record)));
+        let index = self.find_uncopied_index(record.hash).filter(|_| is_later);
+        self.copies.extend(index.map(|index| (index, record)));
         index.is_some()
     }
 
@@ -337,9 +350,10 @@ impl LostWrite {
         });
         match read.exchange.shares_operation(attempt) {
             _ if !is_served => {}
-            Some(is_own) => self.is_resolved |= is_own,
-            None if read.exchange.target.route == Route::Stream => self.is_read = true,
-            None => {
+            Some(true) => self.is_resolved = true,
+            // One stream or page can settle many writes, and so cannot have the operation of each.
+            _ if read.exchange.target.route == Route::Stream => self.is_read = true,
+            _ => {
                 self.is_read = true;
                 self.lookup.get_or_insert_with(|| (read.time.earliest_us, read.exchange.clone()));
             }
@@ -377,7 +391,9 @@ impl LostWrite {
         if self.receipt.is_none() {
             Some("whether the write was saved, since its gateway has not restarted")
         } else if self.may_have_receipt {
-            Some("whether the app got the receipt, which followed its half-close")
+            Some(
+                "whether the app got the receipt after its half-close, or relies on the status 200 of a truncated response",
+            )
         } else {
             context.may_lack_entries(self.attempts[0].time_us..u64::MAX).then_some(MISSING_ENTRIES)
         }
@@ -413,17 +429,17 @@ impl LostWrite {
         if self.receipt.is_none() && !(report.is_final && is_gateway_down()) {
             return;
         }
-        let add_finding = |report: &mut Report, name, open_fact| {
+        let add_finding = |report: &mut Report, name, open_fact: OpenFact| {
             report.add_finding((name, open_fact), attempt.list_keys(), |context| {
-                self.create_finding(name, context)
+                self.create_finding(name, open_fact.is_none(), context)
             });
         };
         if self.is_operation_repeated {
-            return add_finding(
-                report,
-                FindingName::DuplicateWrite,
-                self.find_open_fact(context).filter(|_| self.receipt.is_none()),
-            );
+            let retry_fact = self
+                .is_confirmed
+                .then_some("whether its operation has two such writes, since the app has retried the first");
+            let open_fact = self.find_open_fact(context).filter(|_| self.receipt.is_none());
+            return add_finding(report, FindingName::DuplicateWrite, open_fact.or(retry_fact));
         }
         let is_duplicated = self.copies.len() == self.count_records();
         if self.is_resolved || (!is_duplicated && self.is_cancelled(context)) {
@@ -471,7 +487,23 @@ impl LostWrite {
         );
     }
 
-    fn create_finding(&self, name: FindingName, context: &Context) -> Finding {
+    /// The fact on which a proven finding rests, since a correct app can send the same requests.
+    fn describe_assumption(&self, name: FindingName, context: &Context) -> &'static str {
+        let has_draw = self.list_records().any(|(_, record)| record.draw.is_some());
+        let has_bet = self.list_records().any(|(_, record)| context.settings.is_bet(record));
+        match name {
+            FindingName::DuplicateWrite if !self.is_operation_repeated && !has_draw => {
+                ". This assumes that the equal records are a retry; if they are separate, give each write its own \
+                 Wildgate-Operation, or list their kind in ignore_kinds"
+            }
+            FindingName::AbandonedWrite if !has_draw && !has_bet => {
+                ". This assumes that the app needs the write; if it does not, list its kind in ignore_kinds"
+            }
+            _ => "",
+        }
+    }
+
+    fn create_finding(&self, name: FindingName, is_proven: bool, context: &Context) -> Finding {
         let (attempt, end) = (&self.attempts[0], self.get_first_end());
         let locate_record = |index| {
             self.receipt.map(|receipt| (receipt.first_position.saturating_add(index as u64), receipt.height))
@@ -511,11 +543,12 @@ impl LostWrite {
             Some(position) => format!("saved the same records again at position {position}"),
             None => "never got its receipt by a retry".to_owned(),
         };
+        let assumption = if is_proven { self.describe_assumption(name, context) } else { "" };
         let other_requests =
             self.attempts.iter().chain(&self.copy_request).chain(self.lookup.as_ref().map(|(_, read)| read));
         Description {
             name,
-            event: format_args!("{subject} although {cause}, and the app {consequence}"),
+            event: format_args!("{subject} although {cause}, and the app {consequence}{assumption}"),
             positions: positions.into_iter().collect(),
             fault: self.find_fault(context),
             subject: (attempt, self.list_records().next().map(|(_, record)| record)),

@@ -10,6 +10,7 @@ mod direct_reads;
 mod draw_retries;
 mod draws;
 mod exchange;
+mod loss_index;
 mod lost_writes;
 mod recent_records;
 mod report;
@@ -174,9 +175,9 @@ impl Checker {
                     );
                 }
             }
-            Event::Commit { height, ready_rounds } => {
+            Event::Commit { height, ready_rounds, uncovered_heights } => {
                 self.attempts.advance_height(height);
-                self.draws.add_commit(height, &ready_rounds, time);
+                self.draws.add_commit(height, &ready_rounds, uncovered_heights, time);
             }
             event => {
                 match event {

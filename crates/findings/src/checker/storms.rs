@@ -7,6 +7,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use wildgate_trace::{Delivery, Node};
 
+use super::attempts::hash_purpose;
 use super::exchange::{End, Exchange};
 use super::hash_value;
 use super::report::{Description, MISSING_ENTRIES, OpenFact, Report};
@@ -28,6 +29,9 @@ const TIMER_TOLERANCE_US: u64 = 50 * MILLISECOND_US;
 /// A task retries within this time after its `Retry-After`. With an idempotency key, any later answer counts too.
 const RETRY_MARGIN_US: u64 = 2 * SECOND_US;
 
+const LOOP_ASSUMPTION: &str =
+    ". This assumes that one loop sent them; if separate tasks did, give each its own Wildgate-Operation";
+
 /// The refusals of one request, as long as each arrives within the `Retry-After` of the one before.
 struct Sequence {
     connection: u64,
@@ -40,6 +44,9 @@ struct Sequence {
     repeat_count: u32,
     /// Of the last `Retry-After`.
     end_us: u64,
+    /// Of the first attempt whose records are known.
+    records_hash: Option<u64>,
+    has_other_records: bool,
     storm_index: Option<usize>,
 }
 
@@ -51,6 +58,8 @@ struct Storm {
     /// Of the last `Retry-After`.
     end_us: u64,
     answer_count: u32,
+    /// Its attempts differ in their records, as the claims of several instances do.
+    has_other_records: bool,
 }
 
 #[derive(Default)]
@@ -84,7 +93,8 @@ impl StormTable {
             (Some(429 | 503), Some(seconds @ 1..)) if end.response.delivery == Delivery::Sent => {
                 self.add_refusal(exchange, end.time_us, seconds);
             }
-            (Some(200), _) if !self.indexes.is_empty() => {
+            // A task ends at any final answer, such as the 422 of a claim that has lost.
+            (Some(200..429), _) if !self.indexes.is_empty() => {
                 for index in self.indexes.get(&hash_content(exchange)).into_iter().flatten() {
                     let storm = &mut self.storms[*index];
                     storm.answer_count +=
@@ -102,7 +112,11 @@ impl StormTable {
         }
         let connection = hash_value((exchange.node, exchange.request.connection));
         let end_us = time_us.saturating_add(u64::from(retry_after_s) * SECOND_US - TIMER_TOLERANCE_US);
-        let id = if is_keyed { content_hash } else { content_hash ^ connection };
+        // The requests of different operations are no repeats.
+        let id = hash_value((content_hash, (!is_keyed).then_some(connection), &exchange.request.operation));
+        let records = exchange.list_records();
+        let records_hash =
+            (!records.is_empty()).then(|| hash_value(Vec::from_iter(records.iter().map(hash_purpose))));
         let Some(sequence) = self.sequences.get_mut(&id).filter(|sequence| time_us < sequence.end_us) else {
             let sequence = Sequence {
                 connection,
@@ -113,12 +127,16 @@ impl StormTable {
                 first_retry_after_s: retry_after_s,
                 repeat_count: 0,
                 end_us,
+                records_hash,
+                has_other_records: false,
                 storm_index: None,
             };
             self.sequences.insert(id, sequence);
             return;
         };
         sequence.end_us = end_us;
+        sequence.has_other_records |=
+            records_hash.is_some_and(|hash| hash != *sequence.records_hash.get_or_insert(hash));
         if time_us >= sequence.period_end_us {
             (sequence.connection, sequence.period_repeat_count) = (connection, 0);
             (sequence.period_start_us, sequence.period_end_us) = (time_us, end_us);
@@ -146,9 +164,11 @@ impl StormTable {
                 repeat_count: 0,
                 end_us,
                 answer_count: 0,
+                has_other_records: false,
             });
         }
         if let Some(storm) = sequence.storm_index.map(|index| &mut self.storms[index]) {
+            storm.has_other_records = sequence.has_other_records;
             storm.max_period_repeat_count = sequence.max_period_repeat_count;
             (storm.repeat_count, storm.end_us) = (sequence.repeat_count, end_us);
         }
@@ -176,7 +196,9 @@ impl StormTable {
             {
                 continue;
             }
-            report.add_finding((name, storm.check_storm(report)), exchange.list_keys(), |context| {
+            let open_fact = storm.check_storm(report);
+            report.add_finding((name, open_fact), exchange.list_keys(), |context| {
+                let assumption = if open_fact.is_none() { LOOP_ASSUMPTION } else { "" };
                 let response = exchange.end.get().map(|end| &end.response);
                 let subject = match exchange.request.write {
                     Some(_) => "a write".to_owned(),
@@ -185,7 +207,7 @@ impl StormTable {
                 Description {
                     name,
                     event: format_args!(
-                        "The app repeated {subject} {} times, each within the Retry-After of {} s with which it was refused",
+                        "The app repeated {subject} {} times, each within the Retry-After of {} s with which it was refused{assumption}",
                         storm.repeat_count,
                         response.and_then(|response| response.retry_after_s).unwrap_or(0)
                     ),
@@ -225,6 +247,7 @@ impl Storm {
         let may_be_waiting =
             !report.is_final && report.now_us < self.end_us.saturating_add(CONCURRENCY_PERIOD_US);
         let may_be_tasks = task_count < MIN_PROVEN_TASK_COUNT
+            || self.has_other_records
             || self.answer_count >= task_answer_count
             || ((self.answer_count == 0 || may_be_waiting) && task_count <= MAX_TASK_FACTOR * limit);
         let times_us = self.exchange.time_us..self.compute_answer_deadline();

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use rangemap::RangeSet;
 use wildgate_trace::{Delivery, Node, RecordSummary, RequestId, SmolStr};
 
 use super::RETRY_PERIOD_US;
@@ -29,8 +30,10 @@ struct BrokenStream {
 
 #[derive(Default)]
 struct FilterStreams {
-    /// The position after the last event of each open stream.
-    next_positions: BTreeMap<(Node, RequestId), u64>,
+    /// The position after the last event of each open stream, and its operation.
+    next_positions: BTreeMap<(Node, RequestId), (u64, Option<SmolStr>)>,
+    /// By operation: what its streams have sent. One consumer may follow several gateways at once.
+    sent_positions: HashMap<SmolStr, RangeSet<u64>>,
     broken: Vec<BrokenStream>,
     /// The saved records that pass the filter, from the lowest next position on. It is empty without a filter.
     positions: BTreeSet<u64>,
@@ -70,11 +73,21 @@ impl StreamTable {
         let start = exchange.request.last_event_id.map_or(exchange.target.from, |id| id.saturating_add(1));
         let (filter, is_unfiltered) = (get_filter(exchange), get_filter(exchange) == Filter::default());
         self.shapes.extend(get_shape(&filter));
-        let FilterStreams { next_positions, broken, positions } = self.filters.entry(filter).or_default();
-        next_positions.insert((exchange.node, exchange.request.id), start);
+        let FilterStreams { next_positions, sent_positions, broken, positions } =
+            self.filters.entry(filter).or_default();
+        next_positions
+            .insert((exchange.node, exchange.request.id), (start, exchange.request.operation.clone()));
         let find_skipped = |stream: &BrokenStream| {
-            let mut range = stream.next_position.min(start)..start;
-            if is_unfiltered { range.next() } else { positions.range(range).next().copied() }
+            let (range, no_positions) = (stream.next_position.min(start)..start, RangeSet::new());
+            let sent = stream
+                .exchange
+                .request
+                .operation
+                .as_ref()
+                .and_then(|operation| sent_positions.get(operation));
+            sent.unwrap_or(&no_positions).gaps(&range).find_map(|mut gap| {
+                if is_unfiltered { gap.next() } else { positions.range(gap).next().copied() }
+            })
         };
         let may_resume = |stream: &BrokenStream| stream.exchange.shares_operation(exchange) != Some(false);
         let complete = broken
@@ -98,7 +111,7 @@ impl StreamTable {
         let next_position = streams.next_positions.remove(&(exchange.node, exchange.request.id));
         let is_broken =
             end.is_crash || end.response.fault.is_some() || end.response.delivery == Delivery::Sent;
-        if let Some(next_position) = next_position.filter(|_| is_broken) {
+        if let Some((next_position, _)) = next_position.filter(|_| is_broken) {
             streams.broken.push(BrokenStream {
                 exchange: exchange.clone(),
                 end_us: end.time_us,
@@ -113,7 +126,15 @@ impl StreamTable {
         match read.exchange.target.route {
             Route::Stream => {
                 let id = (read.exchange.node, read.exchange.request.id);
-                streams.next_positions.entry(id).and_modify(|position| *position = read.positions.end);
+                let Some((next_position, operation)) = streams.next_positions.get_mut(&id) else { return };
+                let sent = std::mem::replace(next_position, read.positions.end).min(read.positions.start)
+                    ..read.positions.end;
+                let Some(operation) = operation else { return };
+                streams.broken.retain(|stream| {
+                    stream.exchange.shares_operation(&read.exchange) != Some(true)
+                        || stream.skip.as_ref().is_none_or(|(position, _)| !sent.contains(position))
+                });
+                streams.sent_positions.entry(operation.clone()).or_default().insert(sent);
             }
             // The app may catch up by pages, before or after it opens the next stream.
             Route::Records => streams.broken.retain_mut(|stream| {
@@ -141,8 +162,16 @@ impl StreamTable {
                 stream.skip.is_some() || now_us < stream.end_us.saturating_add(RETRY_PERIOD_US)
             });
             let resumable = streams.broken.iter().filter(|stream| stream.skip.is_none());
-            let positions =
-                streams.next_positions.values().chain(resumable.map(|stream| &stream.next_position));
+            let operations = streams.next_positions.values().map(|(_, operation)| operation);
+            let operations =
+                operations.chain(streams.broken.iter().map(|stream| &stream.exchange.request.operation));
+            let operations = BTreeSet::from_iter(operations.flatten());
+            streams.sent_positions.retain(|operation, _| operations.contains(operation));
+            let positions = streams
+                .next_positions
+                .values()
+                .map(|(position, _)| position)
+                .chain(resumable.map(|stream| &stream.next_position));
             streams.positions = streams.positions.split_off(positions.min().unwrap_or(&u64::MAX));
             !(streams.next_positions.is_empty() && streams.broken.is_empty())
         });

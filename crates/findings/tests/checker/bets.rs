@@ -416,27 +416,89 @@ fn ticket_of_a_scheduled_lottery_is_late_only_once_its_round_is_due() {
 }
 
 #[test]
-fn draw_on_a_round_that_is_ready_may_be_pending_until_a_gateway_says_otherwise() {
-    for (is_read_first, pending_positions, expected) in [
-        (true, &[][..], None),
-        (false, &[], Some(Suspected)),
-        (true, &[0], Some(Suspected)),
-        (false, &[0], Some(Proven)),
-    ] {
+fn draw_is_pending_until_it_has_both_its_round_and_its_cutoff() {
+    // The round precedes the draw, or follows it. The receipt may be recorded only after the cutoff.
+    for (is_round_first, is_receipt_late) in [(true, false), (false, false), (true, true), (false, true)] {
         let mut trace = Trace::new();
-        let sent = trace.send_write(None, &[create_draw("a", 1)]);
-        trace.change_request(|request| {
-            request.write.as_mut().unwrap().records[0].draw.as_mut().unwrap().timing.is_ready = true
-        });
-        trace.complete_write(sent);
-        is_read_first.then(|| trace.serve_read("/v1/draws/0", 0..1, pending_positions));
+        trace.commit_round(if is_round_first { 2 } else { 1 });
+        trace.uncovered_heights.push(2..3);
+        let sent = trace.send_write(None, &[create_draw("a", 2)]);
+        let receipt = trace.commit_write(sent);
+        (!is_receipt_late).then(|| trace.answer_request(sent, Some(receipt)));
+        (!is_round_first).then(|| trace.commit_round(2));
+        trace.advance_time(100);
         trace.save_record(create_bet("t", 1));
         trace.advance_time(100);
-        (!is_read_first).then(|| trace.serve_read("/v1/draws/0", 0..1, pending_positions));
+        trace.uncovered_heights.clear();
+        trace.commit_round(1);
+        trace.add_entry(
+            OTHER_GATEWAY,
+            Event::Commit { height: 2, ready_rounds: vec![], uncovered_heights: vec![2..3, 1..2] },
+        );
         trace.advance_time(100);
-        trace.read_outcome(0);
         trace.save_record(create_bet("t", 2));
-        assert_eq!(trace.finish_app(), list_late_bet(expected), "{is_read_first} {pending_positions:?}");
+        is_receipt_late.then(|| trace.answer_request(sent, Some(receipt)));
+        assert_eq!(trace.finish_app(), list_late_bet(Some(Proven)), "{is_round_first} {is_receipt_late}");
+    }
+}
+
+#[test]
+fn served_outcome_ends_the_wait_for_a_cutoff() {
+    let reads: [fn(&mut Trace); 2] =
+        [|trace| trace.read_outcome(0), |trace| trace.serve_round("/drand/public/2", 2)];
+    for read_outcome in reads {
+        let mut trace = Trace::new();
+        trace.uncovered_heights.push(1..2);
+        trace.save_record(create_draw("a", 2));
+        trace.commit_round(2);
+        read_outcome(&mut trace);
+        trace.save_record(create_bet("t", 1));
+        assert_eq!(trace.finish_app(), []);
+    }
+}
+
+#[test]
+fn bet_without_the_pointer_of_scope_is_suspected_while_a_draw_on_its_key_is_pending() {
+    for (key, is_ready, is_receipt_late, expected) in [
+        ("t", false, false, Some(Suspected)),
+        ("t", false, true, Some(Suspected)),
+        ("t", true, false, None),
+        ("u", false, false, None),
+    ] {
+        let mut trace = Trace::with_settings(json!({"scope": "/hand"}));
+        let sent = trace.send_write(None, &[change_field(create_draw("a", 2), "/data", json!({"hand": 1}))]);
+        let receipt = trace.commit_write(sent);
+        (!is_receipt_late).then(|| trace.answer_request(sent, Some(receipt)));
+        is_ready.then(|| trace.commit_round(2));
+        trace.save_record(create_bet(key, 1));
+        is_receipt_late.then(|| trace.answer_request(sent, Some(receipt)));
+        assert_eq!(trace.finish_app(), list_late_bet(expected), "{key} {is_ready} {is_receipt_late}");
+    }
+}
+
+#[test]
+fn refusal_of_another_write_of_its_operation_hides_no_late_bet() {
+    let mut trace = Trace::new();
+    trace.operation = Some("stake");
+    trace.refuse_records(Some("other table"), &[create_bet("u", 1)]);
+    trace.save_record(create_draw("a", 2));
+    trace.save_record(create_bet("t", 1));
+    assert_eq!(trace.finish_app(), list_late_bet(Some(Proven)));
+}
+
+#[test]
+fn silence_of_a_machine_that_has_lost_its_entries_may_hide_a_timely_attempt() {
+    for (has_answered, level) in [(false, Suspected), (true, Proven)] {
+        let mut trace = Trace::new();
+        trace.start_gap(OTHER_GATEWAY, GapCause::Pause);
+        trace.save_record(create_draw("a", 2));
+        trace.advance_time(500);
+        trace.save_record(create_bet("t", 1));
+        trace.add_entry(OTHER_GATEWAY, Event::GapEnd { cause: GapCause::Pause });
+        trace.node = OTHER_GATEWAY;
+        has_answered.then(|| trace.read_page("", 0));
+        trace.add_gap(OTHER_GATEWAY, GapCause::LostEntries, 100);
+        assert_eq!(trace.finish_app(), list_late_bet(Some(level)));
     }
 }
 

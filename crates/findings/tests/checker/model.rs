@@ -117,7 +117,11 @@ impl Model {
 
     fn add_commit(&mut self, time_us: u64, ready_rounds: Vec<u64>) {
         for gateway in 0..2 {
-            let event = Event::Commit { height: compute_height(time_us), ready_rounds: ready_rounds.clone() };
+            let event = Event::Commit {
+                height: compute_height(time_us),
+                ready_rounds: ready_rounds.clone(),
+                uncovered_heights: Vec::new(),
+            };
             self.add_entry(gateway, self.skip_gap(gateway, time_us), event);
         }
     }
@@ -434,7 +438,11 @@ fn encode_second(index: u64, rate: u64, has_faults: bool, output: &mut Vec<u8>) 
         let draw = (position % 100 == 99)
             .then(|| Box::new(Draw { id: position.to_string().into(), round: height, ..Draw::default() }));
         if position % 100 == 0 {
-            add_entry(Event::Commit { height, ready_rounds: vec![height - 1] });
+            add_entry(Event::Commit {
+                height,
+                ready_rounds: vec![height - 1],
+                uncovered_heights: Vec::new(),
+            });
         }
         let (kind, key) = (
             if draw.is_some() { "deal" } else { "bet" }.into(),

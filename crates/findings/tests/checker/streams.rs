@@ -87,3 +87,27 @@ fn stream_that_its_client_has_closed_is_not_resumed() {
     resume_stream(&mut trace, "key=t&from=3", None);
     assert_eq!(trace.finish_app(), []);
 }
+
+#[test]
+fn events_on_another_stream_of_its_consumer_are_not_skipped() {
+    for (operation, from, is_resumed_first, is_skipped) in [
+        ("display", 0, false, false),
+        ("display", 0, true, false),
+        ("display", 3, false, true),
+        ("other", 0, false, true),
+    ] {
+        let mut trace = Trace::new();
+        (trace.node, trace.operation) = (OTHER_GATEWAY, Some(operation));
+        let other = trace.send_read(&format!("/v1/records/stream?key=t&from={from}"));
+        (trace.node, trace.operation) = (GATEWAY, Some("display"));
+        let stream = trace.send_read("/v1/records/stream?key=t");
+        trace.save_records(None, &create_bets(&[1, 2, 3, 4]));
+        trace.serve_events(stream, 0..1);
+        (!is_resumed_first).then(|| trace.serve_events(other, from..4));
+        trace.end_request(stream, Response { status: Some(200), ..Response::default() });
+        resume_stream(&mut trace, "key=t&from=4", None);
+        is_resumed_first.then(|| trace.serve_events(other, from..4));
+        let expected = Vec::from_iter(is_skipped.then(|| (Proven, SkippedEvents, vec![1])));
+        assert_eq!(trace.finish_app(), expected, "{operation} {from} {is_resumed_first}");
+    }
+}

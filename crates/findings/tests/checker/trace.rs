@@ -68,6 +68,7 @@ pub struct Trace {
     pub clock_error_us: u32,
     pub connection: u64,
     pub operation: Option<&'static str>,
+    pub uncovered_heights: Vec<Range<u64>>,
     pub height: u64,
     pub record_count: u64,
     record_hashes: BTreeMap<Sent, Vec<Fingerprint>>,
@@ -89,6 +90,7 @@ impl Trace {
             clock_error_us: 0,
             connection: 0,
             operation: None,
+            uncovered_heights: Vec::new(),
             height: 0,
             record_count: 0,
             record_hashes: BTreeMap::new(),
@@ -193,7 +195,14 @@ impl Trace {
 
     pub fn commit_write(&mut self, sent: Sent) -> Receipt {
         self.height += 1;
-        self.add_entry(self.node, Event::Commit { height: self.height, ready_rounds: Vec::new() });
+        self.add_entry(
+            self.node,
+            Event::Commit {
+                height: self.height,
+                ready_rounds: Vec::new(),
+                uncovered_heights: self.uncovered_heights.clone(),
+            },
+        );
         let receipt = Receipt { first_position: self.record_count, height: self.height, is_replay: false };
         self.record_count += self.record_hashes[&sent].len() as u64;
         receipt
@@ -283,7 +292,14 @@ impl Trace {
 
     pub fn commit_round(&mut self, round: u64) {
         self.height += 1;
-        self.add_entry(self.node, Event::Commit { height: self.height, ready_rounds: vec![round] });
+        self.add_entry(
+            self.node,
+            Event::Commit {
+                height: self.height,
+                ready_rounds: vec![round],
+                uncovered_heights: self.uncovered_heights.clone(),
+            },
+        );
     }
 
     /// The draw is still pending after `wait_ms`.

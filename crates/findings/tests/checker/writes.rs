@@ -61,10 +61,12 @@ fn read_that_may_be_the_tests_leaves_an_abandoned_write_suspected() {
 }
 
 #[test]
-fn operation_tells_the_writers_lookup_from_another_read() {
-    for (operation, expected) in
-        [(Some("bet"), vec![]), (Some("audit"), list_abandoned(Proven)), (None, list_abandoned(Suspected))]
-    {
+fn only_a_read_with_its_operation_is_certainly_the_writers_lookup() {
+    for (operation, expected) in [
+        (Some("bet"), vec![]),
+        (Some("recovery"), list_abandoned(Suspected)),
+        (None, list_abandoned(Suspected)),
+    ] {
         let mut trace = Trace::new();
         trace.operation = Some("bet");
         trace.lose_records(Some("first"), &create_bets(&[1]));

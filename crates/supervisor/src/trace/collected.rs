@@ -106,6 +106,10 @@ impl CollectedTrace {
         for MachinePage { machine, page, round_trip_us } in pages {
             self.other_finding_count = self.other_finding_count.max(page.other_finding_count);
             let (first_index, start_us) = (self.pending.len(), self.sources[machine].watermark_us);
+            // A machine can restart between two collections.
+            if ![0, page.instance_id].contains(&self.sources[machine].instance_id) {
+                self.add_machine_gaps(layout, |other| other == machine || layout.is_silent[other]);
+            }
             let is_lost = self.sources[machine].add_page(page, round_trip_us, &mut self.pending);
             if is_lost {
                 let end_us = self.pending.get(first_index).map_or(start_us, |entry| entry.time_us);
@@ -113,7 +117,7 @@ impl CollectedTrace {
                 self.add_event(end_us, Node::Supervisor, Event::GapEnd { cause: GapCause::LostEntries });
             }
         }
-        self.add_machine_gaps(layout);
+        self.add_machine_gaps(layout, |machine| layout.is_silent[machine]);
         let (time_us, unix_ms) = (get_monotonic_time_us(), get_unix_time_ms());
         let offset_ms = unix_ms.saturating_sub(time_us / 1_000);
         if offset_ms.abs_diff(self.clock_offset_ms) > MAX_CLOCK_ERROR_MS {
@@ -132,11 +136,10 @@ impl CollectedTrace {
     }
 
     /// A silent machine may still deliver its entries. If it has lost them, its gateway's next process says so.
-    fn add_machine_gaps(&mut self, layout: &MachineLayout) {
+    fn add_machine_gaps(&mut self, layout: &MachineLayout, is_silent: impl Fn(usize) -> bool) {
         self.is_gateway_silent.resize(layout.gateway_machines.len(), false);
         for (index, &machine) in layout.gateway_machines.iter().enumerate() {
-            let (node, cause, is_silent) =
-                (Node::Gateway(index as u16), GapCause::Pause, layout.is_silent[machine]);
+            let (node, cause, is_silent) = (Node::Gateway(index as u16), GapCause::Pause, is_silent(machine));
             match (std::mem::replace(&mut self.is_gateway_silent[index], is_silent), is_silent) {
                 (false, true) => self.start_gap(node, cause, self.sources[machine].watermark_us),
                 (true, false) => {

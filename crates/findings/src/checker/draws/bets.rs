@@ -14,6 +14,9 @@ use crate::checker::context::{Context, GAP_BACKOFF_US};
 use crate::checker::exchange::Exchange;
 use crate::checker::report::{OpenFact, Report};
 
+const ONE_HAND_ASSUMPTION: &str =
+    ". This assumes that both belong to one hand; if a key has several hands, set scope in [findings]";
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Timing {
     Timely,
@@ -132,6 +135,9 @@ impl Bet {
                 Some("whether the bet arrived while the draw was pending")
             }
             Timing::Uncertain => Some("whether the bet is the retry of an equal one that was not saved"),
+            Timing::Late if draw.is_scheduled_on_demand() => Some(
+                "whether the draw is a lottery that still takes bets, since a round on demand is due at once",
+            ),
             Timing::Late if may_hide_attempt => {
                 Some("whether an earlier attempt found a gateway down, or was never read")
             }
@@ -139,7 +145,7 @@ impl Bet {
                 "whether the bet and the draw belong to one hand, since their key may have several and no scope is set",
             ),
             Timing::Late if identify_scope(&self.record.decode_summary()) != draw.scope => Some(
-                "whether the bet and the draw belong to one hand, since the draw's data has no pointer of scope",
+                "whether the bet and the draw belong to one hand, since only one of them has a pointer of scope",
             ),
             Timing::Late => None,
         })
@@ -169,6 +175,8 @@ pub fn report_late_bets(draw: &SavedDraw, has_other_draw: bool, report: &mut Rep
             "The bet at position {} was first sent after the draw at position {} on its key was saved, while that draw was pending",
             first.record.position, draw.record.position
         );
+        let is_assumed = open_fact.is_none() && context.settings.scope.is_empty();
+        let event = event + if is_assumed { ONE_HAND_ASSUMPTION } else { "" };
         let positions = bets.iter().map(|(_, bet)| bet.record.position).chain([draw.record.position]);
         let finding = first.record.create_finding((name, event, positions.collect()), Some(&draw.record), context);
         draw.complete_finding(finding, first.timing.first.arrival.latest_us, context)

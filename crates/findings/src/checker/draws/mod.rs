@@ -1,6 +1,7 @@
 //! Keeps the saved draws for as long as a bet, a later draw or a read may concern them.
 
 mod bets;
+mod cutoffs;
 mod draw_ids;
 mod logged_record;
 mod overlaps;
@@ -12,15 +13,17 @@ mod store;
 mod writes;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
 use self::bets::Bet;
+use self::cutoffs::CutoffTable;
 use self::draw_ids::DrawIds;
 use self::logged_record::LoggedRecord;
 use self::overlaps::Overlap;
-use self::saved_draw::{Readiness, SavedDraw};
+use self::saved_draw::Readiness;
 use self::scopes::ScopeTable;
 use self::store::DrawStore;
 use super::attempts::AttemptTable;
@@ -62,6 +65,7 @@ pub(super) struct DrawTable {
     /// The positions of the draws.
     pending_by_round: HashMap<u64, Vec<u64>>,
     ready_rounds: HashMap<u64, Readiness>,
+    cutoffs: CutoffTable,
     commit_times: HashMap<u64, Bounds>,
     ids: DrawIds,
     repeated_ids: Vec<RepeatedId>,
@@ -69,35 +73,45 @@ pub(super) struct DrawTable {
     buffer: Vec<u8>,
 }
 
-/// Call it whenever the time of the readiness of `draw` is set.
-fn mark_ready(scopes: &mut ScopeTable, draw: &SavedDraw) {
-    if let Some(scope) = draw.scope {
-        scopes.mark_ready(scope, draw.record.position, draw.get_ready_time());
-    }
-}
-
 impl DrawTable {
-    pub fn add_commit(&mut self, height: u64, ready_rounds: &[u64], time: Bounds) {
+    pub fn add_commit(
+        &mut self,
+        height: u64,
+        ready_rounds: &[u64],
+        uncovered_heights: Vec<Range<u64>>,
+        time: Bounds,
+    ) {
         self.commit_times
             .entry(height)
             .and_modify(|known| *known = known.select_earlier(time))
             .or_insert(time);
-        ready_rounds.iter().for_each(|round| self.add_ready_round(*round, Readiness { time, height }));
+        let readiness = Readiness { time, height };
+        for position in self.cutoffs.add_commit(readiness, uncovered_heights) {
+            self.mark_ready(position, readiness);
+        }
+        ready_rounds.iter().for_each(|round| self.add_ready_round(*round, readiness));
     }
 
     fn add_ready_round(&mut self, round: u64, readiness: Readiness) {
         let known = self.ready_rounds.entry(round).or_insert(readiness);
-        *known = Readiness {
-            time: known.time.select_earlier(readiness.time),
-            height: known.height.min(readiness.height),
-        };
+        *known = known.select_earlier(readiness);
+        let readiness = *known;
         for position in self.pending_by_round.remove(&round).unwrap_or_default() {
-            let Some(draw) = self.draws.get_draw_mut(position) else { continue };
-            draw.readiness = Some(*known);
-            if draw.may_wait_for_cutoff() {
-                draw.extend_wait(draw.get_closing_time());
-            }
-            mark_ready(&mut self.scopes, draw);
+            self.apply_ready_round(position, readiness);
+        }
+    }
+
+    /// The round of the draw at `position` has `readiness`.
+    fn apply_ready_round(&mut self, position: u64, readiness: Readiness) {
+        let Some(height) = self.draws.get_draw(position).map(|draw| draw.record.write.height) else { return };
+        if let Some(readiness) = self.cutoffs.apply_cutoff(position, height, readiness) {
+            self.mark_ready(position, readiness);
+        }
+    }
+
+    fn mark_ready(&mut self, position: u64, readiness: Readiness) {
+        if let Some(draw) = self.draws.get_draw_mut(position) {
+            draw.mark_ready(readiness, &mut self.scopes);
         }
     }
 
@@ -112,6 +126,7 @@ impl DrawTable {
         let start_us = start_us.saturating_sub(margin_us);
         let is_needed = |readiness: &Readiness| readiness.time.latest_us >= start_us;
         self.commit_times.retain(|_, time| time.latest_us >= start_us);
+        self.cutoffs.expire_cutoffs(start_us);
         self.ready_rounds.retain(|_, readiness| is_needed(readiness));
         let successors = self.draws.list_draws().filter_map(|draw| draw.get_details().successor.as_ref());
         let successors = BTreeSet::from_iter(successors.map(|successor| successor.record.position));
@@ -147,6 +162,7 @@ impl DrawTable {
             + self.bet_count
             + self.unlocated.len()
             + self.ready_rounds.len()
+            + self.cutoffs.count_heights()
             + self.commit_times.len()
     }
 }

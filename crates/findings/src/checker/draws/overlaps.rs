@@ -6,6 +6,7 @@
 use wildgate_trace::RecordSummary;
 
 use super::DrawTable;
+use super::scopes::identify_scope;
 use super::writes::WriteRecord;
 use crate::checker::attempts::SavedWrite;
 use crate::checker::context::Context;
@@ -58,10 +59,12 @@ impl DrawTable {
     }
 
     /// Whether a further bet on a draw of `scope` could only lengthen that draw's suspected finding, while memory is scarce.
-    pub(super) fn is_further_bet_needless(&self, scope: u64, context: &Context) -> bool {
+    pub(super) fn is_further_bet_needless(&self, scope: u64, bet: &RecordSummary, context: &Context) -> bool {
+        let has_several_hands =
+            || self.scopes.get_history(scope).is_some_and(|history| history.draw_count > MAX_HAND_DRAW_COUNT);
         self.bet_count > MIN_BET_COUNT
-            && context.settings.scope.is_empty()
-            && self.scopes.get_history(scope).is_some_and(|history| history.draw_count > MAX_HAND_DRAW_COUNT)
+            && (identify_scope(bet) != Some(scope)
+                || (context.settings.scope.is_empty() && has_several_hands()))
     }
 
     /// One draw without bets is cheap to compare, and its redraw can be proven.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use wildgate_trace::Node;
 
+use super::DrawTable;
 use super::saved_draw::{DISCONNECT_DELAY_US, Readiness, SavedDraw, hash_key};
-use super::{DrawTable, mark_ready};
 use crate::checker::SECOND_US;
 use crate::checker::exchange::{End, Exchange, Read, Route};
 
@@ -29,10 +29,16 @@ impl DrawTable {
 
     pub fn end_read(&mut self, exchange: &Arc<Exchange>, end: &End) {
         if let (Some(round), Node::Gateway(_)) = (end.response.round, exchange.node) {
-            for position in self.pending_by_round.get(&round).into_iter().flatten() {
-                self.draws.get_draw_mut(*position).into_iter().for_each(|draw| draw.has_outcome = true);
+            // The app can compute these outcomes, so their cutoffs do not matter to it.
+            let readiness = Readiness { time: end.get_time(), height: u64::MAX };
+            let positions = self.pending_by_round.get(&round).into_iter().flatten().copied();
+            for position in positions.chain(self.cutoffs.list_waiting_positions()) {
+                if let Some(draw) = self.draws.get_draw_mut(position).filter(|draw| draw.round == round) {
+                    draw.has_outcome = true;
+                    draw.mark_ready(readiness, &mut self.scopes);
+                }
             }
-            self.add_ready_round(round, Readiness { time: end.get_time(), height: u64::MAX });
+            self.add_ready_round(round, readiness);
         }
         let Some(draw) = self.find_awaited_draw(exchange) else { return };
         let delay_us = if end.response.status.is_none() && !end.is_crash { DISCONNECT_DELAY_US } else { 0 };
@@ -63,17 +69,9 @@ impl DrawTable {
             let is_pending = pending_positions.contains(&draw.record.position);
             // A proof does not say whether its draw is pending, and a validator may lie.
             let is_ready = target.route != Route::Proof && !is_pending;
-            match draw.readiness {
-                _ if !matches!(exchange.node, Node::Gateway(_)) => {}
-                None if is_ready => _ = rounds.insert(draw.round),
-                Some(ref mut readiness) if is_ready => {
-                    readiness.time = readiness.time.select_earlier(read.time)
-                }
-                Some(_) if is_pending && draw.may_wait_for_cutoff() => {
-                    draw.extend_wait(read.time);
-                    mark_ready(&mut self.scopes, draw)
-                }
-                _ => {}
+            if is_ready && matches!(exchange.node, Node::Gateway(_)) {
+                rounds.extend(draw.readiness.is_none().then_some(draw.round));
+                draw.mark_ready(Readiness { time: read.time, height: u64::MAX }, &mut self.scopes);
             }
             if draw.record.shares_operation(&exchange.request.operation) != Some(false) {
                 draw.requested_us = draw.requested_us.max(read.time.latest_us);

@@ -13,10 +13,11 @@ use wildgate_trace::{Delivery, Draw, FaultEffect, FaultId, RecordSummary, SmolSt
 
 use super::bets::Bet;
 use super::logged_record::LoggedRecord;
+use super::scopes::{ScopeTable, identify_draw_group};
 use crate::checker::context::Context;
 use crate::checker::exchange::{Bounds, End, Exchange};
 use crate::checker::report::{MISSING_ENTRIES, OpenFact, Report};
-use crate::checker::{ARRIVAL_TOLERANCE_US, MILLISECOND_US, RETRY_PERIOD_US, SECOND_US, hash_value};
+use crate::checker::{ARRIVAL_TOLERANCE_US, MILLISECOND_US, SECOND_US, hash_value};
 use crate::{Finding, FindingName};
 
 /// A draw is overdue this long after it is saved and its round is due, or half as long once the next round is due.
@@ -31,6 +32,16 @@ pub struct Readiness {
     pub time: Bounds,
     /// `u64::MAX` if only a response has shown it.
     pub height: u64,
+}
+
+impl Readiness {
+    pub fn select_earlier(self, other: Self) -> Self {
+        Self { time: self.time.select_earlier(other.time), height: self.height.min(other.height) }
+    }
+
+    pub fn is_after(self, other: Self) -> bool {
+        self.time.latest_us > other.time.latest_us
+    }
 }
 
 /// A draw that may replace an earlier one.
@@ -65,6 +76,8 @@ pub struct DrawDetails {
 pub struct SavedDraw {
     pub record: LoggedRecord,
     pub scope: Option<u64>,
+    /// See `identify_draw_group`.
+    scope_group: Option<u64>,
     /// Of its kind and parameters.
     shape_hash: u64,
     /// Lets a filtered read pass over most draws without decoding them.
@@ -111,6 +124,7 @@ impl SavedDraw {
         Self {
             record,
             scope,
+            scope_group: identify_draw_group(summary),
             shape_hash: hash_value((&summary.kind, draw.parameter_hash)),
             key_hash: hash_key(&summary.key),
             round: draw.round,
@@ -148,6 +162,11 @@ impl SavedDraw {
         self.compute_due_time(self.get_receipt_margin())
     }
 
+    /// Its round is far ahead, as that of a lottery is, but rounds on demand make that round due at once.
+    pub fn is_scheduled_on_demand(&self) -> bool {
+        self.is_scheduled && self.round_due_us.is_none()
+    }
+
     /// From this time a bet is late: the draw is saved and, if it is scheduled, due.
     pub fn get_closing_time(&self) -> Bounds {
         let due_us = self.compute_due_time(0);
@@ -168,16 +187,19 @@ impl SavedDraw {
         self.readiness.map_or(u64::MAX, |readiness| readiness.time.latest_us)
     }
 
-    /// A draw whose round was ready before it was saved waits only for its cutoff, which no entry dates.
-    pub fn may_wait_for_cutoff(&self) -> bool {
-        !self.has_outcome
-            && self.readiness.is_some_and(|readiness| readiness.height <= self.record.write.height)
+    /// The earliest of several reports counts.
+    pub fn mark_ready(&mut self, readiness: Readiness, scopes: &mut ScopeTable) {
+        if self.readiness.is_none() {
+            for scope in self.list_scopes() {
+                scopes.mark_ready(scope, self.record.position, readiness.time.latest_us);
+            }
+        }
+        self.readiness = Some(self.readiness.map_or(readiness, |known| known.select_earlier(readiness)));
     }
 
-    /// It is pending at `time`, and may stay so until a response says otherwise.
-    pub fn extend_wait(&mut self, time: Bounds) {
-        let time = Bounds { latest_us: time.latest_us.saturating_add(RETRY_PERIOD_US), ..time };
-        self.readiness = self.readiness.map(|readiness| Readiness { time, ..readiness });
+    /// Those under which a bet finds it.
+    pub fn list_scopes(&self) -> impl Iterator<Item = u64> + use<> {
+        self.scope.into_iter().chain(self.scope_group)
     }
 
     pub fn add_successor(&mut self, second: &SavedDraw, arrival: Bounds, earliest_us: u64) {

@@ -4,6 +4,7 @@ use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 use wildgate_trace::{Fingerprint, RecordSummary, SmolStr};
 
+use crate::FindingSettings;
 use crate::checker::hash_value;
 
 /// In place of the time of a draw's readiness.
@@ -22,9 +23,20 @@ pub fn identify_scope(record: &RecordSummary) -> Option<u64> {
     (record.key.is_some() || record.scope_hash.is_some()).then(|| hash_scope(&record.key, record.scope_hash))
 }
 
-/// For a record with a value at a pointer of `scope`: the scope of the records on its key that have none.
-pub fn identify_key_scope(record: &RecordSummary) -> Option<u64> {
-    (record.key.is_some() && record.scope_hash.is_some()).then(|| hash_scope(&record.key, None))
+fn hash_group(key: &SmolStr) -> u64 {
+    hash_value(("group", key))
+}
+
+/// Stands for all scopes on the key of a draw that has a value at a pointer of `scope`.
+pub fn identify_draw_group(record: &RecordSummary) -> Option<u64> {
+    record.scope_hash.and(record.key.as_ref()).map(hash_group)
+}
+
+/// A record without a value at the pointers of `scope` may belong to any hand of its key. So a bet with a value may
+/// belong to the draws without one, and the reverse.
+pub fn identify_possible_scope(bet: &RecordSummary, settings: &FindingSettings) -> Option<u64> {
+    let key = bet.key.as_ref().filter(|_| !settings.scope.is_empty())?;
+    Some(if bet.scope_hash.is_some() { hash_scope(&bet.key, None) } else { hash_group(key) })
 }
 
 /// What outlasts the draws of a scope.
@@ -122,7 +134,6 @@ impl ScopeTable {
         draws.insert(draws.partition_point(|draw| *draw < (PENDING_US, position)), (PENDING_US, position));
     }
 
-    /// A draw that was ready before is listed again.
     pub fn mark_ready(&mut self, scope: u64, position: u64, ready_us: u64) {
         let Some(draws) = self.draws.get_mut(&scope) else { return };
         let ready_count = draws.partition_point(|(ready_us, _)| *ready_us < PENDING_US);

@@ -7,7 +7,7 @@ use wildgate_trace::RecordSummary;
 use super::bets::{Bet, BetTiming};
 use super::logged_record::RecordLogger;
 use super::saved_draw::{Readiness, SavedDraw};
-use super::scopes::{identify_key_scope, identify_scope};
+use super::scopes::{identify_draw_group, identify_possible_scope, identify_scope};
 use super::{DrawTable, RepeatedId, UnlocatedDraws};
 use crate::checker::ARRIVAL_TOLERANCE_US;
 use crate::checker::attempts::{AttemptTable, SavedWrite, hash_purpose};
@@ -18,7 +18,8 @@ use crate::checker::exchange::{Bounds, End, Exchange};
 pub type WriteRecord<'a> = (usize, u64, &'a RecordSummary);
 
 fn list_draw_scopes(exchange: &Exchange) -> impl Iterator<Item = u64> {
-    exchange.list_records().iter().filter(|record| record.draw.is_some()).filter_map(identify_scope)
+    let draws = exchange.list_records().iter().filter(|record| record.draw.is_some());
+    draws.flat_map(|record| [identify_scope(record), identify_draw_group(record)]).flatten()
 }
 
 impl DrawTable {
@@ -94,8 +95,7 @@ impl DrawTable {
             if let Some(scope) = scope.filter(|_| is_bet) {
                 self.add_bet(scope, record, &mut logger, attempts, context);
             }
-            // A draw without a value at the pointers may belong to any hand of its key.
-            if let Some(scope) = is_bet.then(|| identify_key_scope(summary)).flatten()
+            if let Some(scope) = is_bet.then(|| identify_possible_scope(summary, &context.settings)).flatten()
                 && self.scopes.get_history(scope).is_none_or(|history| !history.has_overlap)
             {
                 self.add_bet(scope, record, &mut logger, attempts, context);
@@ -129,7 +129,7 @@ impl DrawTable {
         attempts: &AttemptTable,
         context: &Context,
     ) {
-        let keeps_one_bet = self.is_further_bet_needless(scope, context);
+        let keeps_one_bet = self.is_further_bet_needless(scope, summary, context);
         let (history, unlocated) = (self.scopes.get_history(scope), self.unlocated.get_mut(&scope));
         if history.is_none() && unlocated.is_none() {
             return;
@@ -183,20 +183,22 @@ impl DrawTable {
                     first.add_successor(&draw, first_attempt.arrival, earliest_us);
                 }
             }
+        }
+        for scope in draw.list_scopes() {
             if let Some(UnlocatedDraws { bets, .. }) = self.unlocated.get_mut(&scope) {
                 let is_concerned = |bet: &mut Bet| bet.timing.select_draw([&draw].into_iter()).is_some();
                 let bets = Vec::from_iter(bets.extract_if(.., is_concerned));
                 if !bets.is_empty() {
-                    draw.edit_details().bets = bets;
+                    draw.edit_details().bets.extend(bets);
                 }
             }
             self.scopes.add_pending_draw(scope, position);
         }
         self.draws.insert_draw(draw);
-        self.pending_by_round.entry(request.round).or_default().push(position);
         let known = request.timing.is_ready.then_some(Readiness { time: Bounds::default(), height: 0 });
-        if let Some(readiness) = self.ready_rounds.get(&request.round).copied().or(known) {
-            self.add_ready_round(request.round, readiness);
+        match self.ready_rounds.get(&request.round).copied().or(known) {
+            Some(readiness) => self.apply_ready_round(position, readiness),
+            None => self.pending_by_round.entry(request.round).or_default().push(position),
         }
     }
 }
