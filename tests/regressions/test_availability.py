@@ -69,7 +69,6 @@ def test_failed_disks_of_two_operators_stop_the_beacon(stack, start_network):
     assert network.get_draw(network.save_draw("draw"), wait_s=10)["status"] == "ready", "the draw is pending"
 
 
-@pytest.mark.open_bug("the accepted wipe stops writes")
 def test_wipe_beside_hostile_validator_stops_writes(start_network):
     network = start_network()
     network.inject_fault("hostile", validators=[3], behaviors=["silent"])

@@ -27,7 +27,7 @@ def test_wipe_beside_hostile_ends_network(start_network):
     def check_network(seed):
         network = start_network(f"seed = {seed}\nepoch_length = 8", validator_count=10, directory=f"network-{seed}")
         network.save_records()
-        network.inject_fault("hostile", validators=[0, 1, 2], behaviors=behavior_lists[seed - 1])
+        network.inject_fault("hostile", validators=[0, 1, 2], behaviors=behavior_lists[seed - 1], duration="1h")
         deadline, responses = time.monotonic() + 70, []
         while time.monotonic() < deadline:
             lost_validators = network.list_lost_validators()
@@ -122,10 +122,11 @@ def test_launch_wipe_ignores_deleted_directory(start_network):
 
 
 def test_up_cannot_resume_after_wipe_beside_hostile(start_network):
-    network = start_network('seed = 1\n[[faults]]\ntype = "hostile"\nvalidators = [0]\nbehaviors = ["silent"]')
+    network = start_network(
+        'seed = 1\nfaults = [{ type = "hostile", validators = [0], behaviors = ["silent"], duration = "1h" }]'
+    )
     network.save_values(["confirmed"])
-    response = network.request_fault("crash", validators=[1], disk="wipe", duration="100ms")
-    assert response.status == 200 or is_clear_refusal(response)
+    network.inject_fault("crash", validators=[1], disk="wipe", duration="100ms")
     time.sleep(3)
     network.stop_nodes()
 

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wildgate_directives::shared_counters::SharedCounters;
-use wildgate_types::ValidatorIndex;
+use wildgate_types::{Behavior, ValidatorIndex};
 
 pub use self::app_activity::AppCounters;
 pub use self::launch_faults::READY_TIMEOUT;
@@ -535,6 +535,29 @@ impl FaultPlan {
                 .check_byzantine_limit(scenario, targets, lasting.list_rolled_back())
                 .map_err(Refusal::Temporary)?;
         }
+        if fault.destroys_validator_state() {
+            self.check_recovery_limit(scenario, targets).map_err(Refusal::Temporary)?;
+        }
+        Ok(())
+    }
+
+    /// A validator that has lost its state recovers only while a quorum of others votes, so the end of its fault would not
+    /// end the outage. A `hostile` fault with a `duration` only delays the recovery.
+    fn check_recovery_limit(&self, scenario: &Scenario, targets: &[u16]) -> Result<(), FieldError> {
+        let records = self.list_records().filter(|FaultRecord { fault, .. }| {
+            fault.duration.is_none() && fault.list_behaviors().iter().any(Behavior::withholds_votes)
+        });
+        let withholders: BTreeSet<u16> = records.flat_map(|record| record.targets.iter().copied()).collect();
+        let (lost, limit) = (self.lasting.list_lost(), scenario.get_fault_limit());
+        let total = BTreeSet::from_iter(withholders.iter().chain(&lost).chain(targets)).len();
+        check_field!(
+            total <= limit.into(),
+            "validators",
+            "would leave {total} validators that do not vote, and beyond {limit} none recovers. Choose fewer or hostile \
+             ones, or give the hostile faults a duration. Hostile and withholding votes: {:?}. Not yet recovered: {:?}",
+            Vec::from_iter(&withholders),
+            Vec::from_iter(&lost)
+        );
         Ok(())
     }
 

@@ -60,6 +60,29 @@ fn loss_limit_covers_ended_faults_until_their_targets_recover() {
 }
 
 #[test]
+fn wipe_must_leave_a_quorum_beside_lasting_withholders_of_votes() {
+    let scenario = parse_scenario(json!({"validators": 7}));
+    for (behavior, duration, wiped, is_accepted) in [
+        ("silent", None, json!([1]), true),
+        ("silent", None, json!([0, 1]), true),
+        ("silent", None, json!([1, 2]), false),
+        ("silent", Some("1m"), json!([1, 2]), true),
+        ("censor", None, json!([1, 2]), true),
+    ] {
+        let mut plan = create_ready_plan(&scenario);
+        let hostile =
+            json!({"type": "hostile", "validators": [0], "behaviors": [behavior], "duration": duration});
+        request_fault(&mut plan, &scenario, hostile).unwrap();
+        let result = request_fault(
+            &mut plan,
+            &scenario,
+            json!({"type": "crash", "disk": "wipe", "validators": wiped}),
+        );
+        assert_eq!(result.is_ok(), is_accepted, "{behavior} for {duration:?}, wipe of {wiped}: {result:?}");
+    }
+}
+
+#[test]
 fn scheduled_wipe_is_postponed_until_earlier_ones_have_recovered() {
     let wipe = json!({"type": "crash", "disk": "wipe", "validators": [1], "at": "1s", "every": "10s", "duration": "1s"});
     let scenario = parse_scenario(json!({"validators": 4, "faults": [wipe]}));

@@ -326,7 +326,8 @@ impl From<TruncationTarget> for Mode {
 /// At most `f` validators can be without their state at once, since more would end the network. A validator
 /// counts from its wipe or rollback, or from the discovery of a damaged log, until it has its shards and
 /// votes again. A fault that would exceed this limit is refused. A scheduled one is postponed until enough
-/// validators have recovered.
+/// validators have recovered. Validators whose `hostile` fault withholds votes and has no `duration` count too,
+/// since a recovery needs the votes of a quorum.
 #[derive(
     Clone,
     Copy,
@@ -358,8 +359,8 @@ pub enum Disk {
     /// The log is deleted
     ///
     /// A validator joins from a checkpoint, rebuilds its shards, and abstains for up to two epochs. Hostile
-    /// validators store the shards that they vote for, so wipes beside them destroy no record. If they
-    /// withhold votes or shards, though, writes, reads and the recovery can wait until `heal`.
+    /// validators store the shards that they vote for, so wipes beside them destroy no record. While they
+    /// withhold shards, a batch that only a bare quorum has stored can be unreadable.
     Wipe,
 }
 
