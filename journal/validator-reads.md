@@ -31,7 +31,7 @@ writer encodes wrongly and a gateway also serves that batch. The guarantees alre
 
 No cheaper check closes that. A validator has one shard, and a wrong code word can differ in any other one, so only encoding all of them shows it. That is the path
 above, at 0.57 cores and 130 MiB for these readers, and it rules out excerpts. No program of Wildgate reaches the case either: an embedded client's batch is checked in full by the gateway that
-serves it. It takes a replaced gateway that holds a writer's key, which the guarantees exclude. So it is a limit, and not a bug.
+serves it. It takes a replaced gateway that holds a writer's key, which the guarantees exclude. It is [listed as a bug](bugs/validator-shows-wrongly-encoded-batch.md) nevertheless.
 
 ## Result
 

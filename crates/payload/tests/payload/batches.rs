@@ -92,6 +92,32 @@ fn shards_that_are_not_a_codeword_read_as_placeholders_from_every_subset() {
     }
 }
 
+/// Whether a validator takes a gateway's whole copy, and its excerpt, of a batch that other readers show as placeholders.
+fn check_copies_of_wrong_encoding() -> [bool; 2] {
+    let committee = create_committee(7, 2);
+    let (mut header, mut sealed) = seal_requests(&committee, &create_requests());
+    sealed.shards[6] = vec![7; sealed.shards[6].len()].into();
+    header.shards_root = ShardSet::new(sealed.shards).get_root();
+    assert_placeholders(&decode_batch(&committee, &header, &sealed.payload), 4);
+    let excerpt = encode_excerpt(&sealed.payload, 0..1).unwrap();
+    [decode_copy(&header, &sealed.payload), decode_excerpt(&header, 0..1, &excerpt)]
+        .map(|batch| batch.is_some())
+}
+
+/// A known issue: a validator does not encode a gateway's copy again.
+#[test]
+#[should_panic(expected = "a validator shows the records of the copy")]
+fn copy_of_a_wrongly_encoded_batch_is_refused() {
+    assert!(!check_copies_of_wrong_encoding()[0], "a validator shows the records of the copy");
+}
+
+/// A known issue: an excerpt proves nothing about the shards.
+#[test]
+#[should_panic(expected = "a validator shows the records of the excerpt")]
+fn excerpt_of_a_wrongly_encoded_batch_is_refused() {
+    assert!(!check_copies_of_wrong_encoding()[1], "a validator shows the records of the excerpt");
+}
+
 #[test]
 fn a_header_that_misstates_its_payload_reads_as_placeholders() {
     let committee = create_committee(7, 2);
