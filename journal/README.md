@@ -39,6 +39,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [distant-sites-and-large-meshes](distant-sites-and-large-meshes.md): A standby leader against slow start, keepalive probes of a mesh, and the restart after a power loss; one-core leaders of 1,000 validators
 - [batch-pacing](batch-pacing.md): When the producer seals a batch
 - [leader-change-cost](leader-change-cost.md): Shorter failed turns, and changes of leader under overload, on slow disks and on full uplinks
+- [routes-around-one-link](routes-around-one-link.md): A gateway that cannot reach the leader forwards its batches
 - [round-timeout](round-timeout.md): Tighter deadlines for slow and failing leaders on scarce cores
 - [staggered-checks](staggered-checks.md): Commit checks at different times, and the end of an epoch
 - [probes-in-timely-rounds](probes-in-timely-rounds.md): A probe no longer delays a new leader's first rounds

@@ -1,10 +1,20 @@
-# A hostile writer can end every view (open)
+# A hostile writer could end every view
 
 - **Found by:** a model, reading the protocol.
-- **How it shows:** In the simulator, one of two writers probes every 50 ms and sends each timeout certificate at once. With 50 ms between 4 validators, the other writer gets no receipt in 30 s. The probes alone do no harm.
-- **Cause:** A validator signs a timeout for every probe, and leaves the deadline to the producer.
-- **Scope:** It takes a writer's key and a modified gateway or embedded client. No fault of Wildgate does it. The requirements name hostile validators and operators, but promise commits with an honest quorum without naming writers.
-- **Considered, not built:** A validator could withhold its reply until the view has a minimum age that grows with the attempt. But replies also measure the load, so each withheld one would
-  triple into the base timeout, and the age would grow [throughout a partition](backoff-grows-throughout-partition.md). Replies without a signature avoid the first, and need a new wire format. Ignoring the writer does not work: a certificate does not name
-  its author, and a hostile validator can relay it.
-- **Test:** `writer_that_ends_every_view_does_not_stop_commits`, expected to fail.
+- **How it showed:** In the simulator, one of two writers probed every 50 ms and sent each timeout certificate at once. With 50 ms between 4 validators, the other writer got no receipt in 30 s.
+- **Cause:** A validator signed a timeout for every probe, and left the deadline to the producer.
+- **Fix:** The writer that suffers objects. After eight views that others have ended before its deadline, its probes state a least duration of views. Until a view is that old, validators answer the
+  other writers' probes without a signature. The invariant: while a producer waits for a commit, other producers end at most eight views, and those in transit, before its deadline.
+  A hostile writer can state any duration, but that only leaves the change of leader to the validators' own timeouts, which are live by themselves.
+- **Cost:** Four bytes per probe and one per reply, in wire version 8. Nothing changes with one writer. Beside the hostile writer, a view can end after each commit.
+- **Tests:** `writer_that_ends_every_view_does_not_stop_commits`, now with seven pairs of a probe interval and a link delay; `writer_that_requires_endless_views_does_not_stop_commits`.
+- **The same mistake:** validators also [trust a writer's transfer notice](hostile-writer-announces-endless-transfer.md).
+
+## Rejected by analysis
+
+| Option | Why not |
+|---|---|
+| A least age of a view that grows with the attempt | It would grow [throughout a partition](backoff-grows-throughout-partition.md). |
+| Withholding the signature from a writer whose probes preceded several failed views | An honest writer in a partition looks the same, so its recovery would depend on the outage's length. |
+| Delaying the whole reply | Replies measure the load, so the delay would triple into the base timeout, and two objecting writers would raise each other's without a bound. |
+| Ignoring the writer's certificates | A certificate does not name its author, and a hostile validator can relay it. |

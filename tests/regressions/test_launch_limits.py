@@ -22,7 +22,6 @@ def test_documented_descriptor_limit_fails_launch(create_network):
 
 
 @pytest.mark.benchmark
-@pytest.mark.open_bug("too many views fail", is_intermittent=True)
 def test_hostile_launch_fails_hundred_views(create_network):
     network = create_network(prefix=["taskset", "-c", ",".join(map(str, sorted(os.sched_getaffinity(0))[:3]))])
     result = network.launch_nodes("--validators", 1_000, "--hostile", 333, timeout_s=400)

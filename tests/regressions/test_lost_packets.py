@@ -47,7 +47,6 @@ def test_lost_handshake_reply_stalls_commits(network):
     assert wait_until(lambda: find_gateway_port(network, port), 18), "the gateway still waits for the lost reply"
 
 
-@pytest.mark.open_bug("the write waits for the end of the epoch", is_intermittent=True)
 def test_gateway_without_leader_link_stalls_writes(start_network):
     network = start_network("epoch_length = 100")
     network.inject_fault("crash", validators=[0])

@@ -33,16 +33,22 @@ pub(crate) struct BatchPool {
 }
 
 impl BatchPool {
+    /// Whether the batch is neither committed nor pooled.
+    pub fn is_batch_new(&self, chain: &ChainState, signed_header: &SignedBatchHeader) -> bool {
+        let header = &signed_header.header;
+        let pooled = self.streams.get(&header.producer).and_then(|stream| stream.get(&header.number));
+        header.number >= chain.get_cursor(header.producer).next
+            && pooled.is_none_or(|pooled| pooled.signed_header != *signed_header)
+    }
+
     /// Drops a batch that is committed, already pooled, or beyond its producer's limits.
     pub fn insert_batch(&mut self, chain: &ChainState, batch: Batch) -> Result<(), Violation> {
         let (committee, header) = (chain.get_committee(), &batch.signed_header.header);
-        let stream = self.streams.entry(header.producer).or_default();
-        if header.number < chain.get_cursor(header.producer).next
-            || stream.get(&header.number).is_some_and(|pooled| pooled.signed_header == batch.signed_header)
-        {
+        if !self.is_batch_new(chain, &batch.signed_header) {
             return Ok(());
         }
         batch.signed_header.verify_signature(committee)?;
+        let stream = self.streams.entry(header.producer).or_default();
         // The producer has seen the batches before its window committed, even if this validator lags.
         let window_start = header.number.sequence.saturating_sub(MAX_IN_FLIGHT_BATCH_COUNT as u64);
         stream.retain(|number, _| {

@@ -37,6 +37,7 @@ const LOG_LOSS_INTERVAL: Duration = Duration::from_secs(20);
 struct PeerBudget {
     mute_end_time: Duration,
     check_resume_time: Duration,
+    forwarding_resume_time: Duration,
     replies: TokenBucket,
     blocks: TokenBucket,
     /// The highest committed block that was sent since the peer last counted as having lost its log.
@@ -68,6 +69,15 @@ impl Budgets {
         if violation.is_forgery() {
             budget.check_resume_time = now + CHECK_SUSPENSION;
         }
+    }
+
+    pub fn allows_forwarding(&self, now: Duration, peer: Peer) -> bool {
+        self.peers.get(&peer).is_none_or(|budget| budget.forwarding_resume_time <= now)
+    }
+
+    /// `peer` has forwarded an invalid batch. Its writer may be at fault, so the peer's other messages still count.
+    pub fn suspend_forwarding(&mut self, now: Duration, peer: Peer) {
+        self.peers.entry(peer).or_default().forwarding_resume_time = now + MUTE_DURATION;
     }
 
     /// The peer may be a new process with an empty log.

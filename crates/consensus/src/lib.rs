@@ -55,4 +55,4 @@ pub use interface::*;
 pub use light_client::{LightClient, LightClientError};
 pub use replica::Replica;
 pub use schedule::{Schedule, get_schedule_seed};
-pub use timing::RETRANSMISSION_INTERVAL;
+pub use timing::{HEARTBEAT_INTERVAL, RETRANSMISSION_INTERVAL};

@@ -27,6 +27,7 @@ const ROTATION_STEP: usize = RECIPIENT_COUNT / 2;
 /// The state of one view.
 #[derive(Default)]
 pub(crate) struct Pacemaker {
+    start_time: Duration,
     /// The view's start or its last commit.
     progress_time: Duration,
     /// The epoch's earlier views that ended after this validator's no-commit timeout. The others do not show that the
@@ -48,7 +49,7 @@ pub(crate) struct Pacemaker {
 
 impl Pacemaker {
     pub fn new(now: Duration, index: ValidatorIndex) -> Self {
-        Self { progress_time: now, rotation_index: index.to_usize(), ..Self::default() }
+        Self { start_time: now, progress_time: now, rotation_index: index.to_usize(), ..Self::default() }
     }
 
     /// The state for `view`. `context` still has the view that ends.
@@ -79,6 +80,11 @@ impl Pacemaker {
     /// A certificate of this view has committed a block.
     pub fn record_commit(&mut self, now: Duration) {
         (self.progress_time, self.has_proposal) = (now, true);
+    }
+
+    /// Whether the view has lasted as long as the other producers require.
+    pub fn may_end_view(&self, context: &Context, producer: ProducerId) -> bool {
+        self.start_time + context.timing.find_min_view_duration(producer) <= context.now
     }
 
     pub fn force_timeout(&mut self, cause: TimeoutCause) {

@@ -13,6 +13,8 @@ use crate::certificates::Certificates;
 use crate::context::Context;
 use crate::effects::Effects;
 use crate::interface::Envelope;
+use crate::timers::Timer;
+use crate::timing::HEARTBEAT_INTERVAL;
 
 /// The stored chain with the commits that the driver has not yet taken.
 struct PendingHistory<'a> {
@@ -158,6 +160,14 @@ impl ProgressPublisher {
         let mut reports: Vec<_> = self.commits.drain(..).map(Some).collect();
         if is_report_due && reports.is_empty() && !self.producers.is_empty() {
             reports.push(None);
+        }
+        if !context.is_leader() || self.producers.is_empty() {
+            effects.timers.stop_timer(Timer::Heartbeat);
+        } else if !reports.is_empty() || !effects.timers.is_running(Timer::Heartbeat) {
+            effects.timers.set_timer(Timer::Heartbeat, context.now + HEARTBEAT_INTERVAL);
+            if reports.is_empty() {
+                effects.send_message(self.list_producers(), Message::Heartbeat);
+            }
         }
         for committed in reports {
             let recipients = self.list_producers();

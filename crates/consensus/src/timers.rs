@@ -20,6 +20,8 @@ pub(crate) enum Timer {
     Refusal,
     /// The reply to a probe that a slow disk delays.
     ProbeReply,
+    /// The leader shows the producers that their links to it work.
+    Heartbeat,
     SyncRequest,
     StatusResend,
     /// The validator verifies a new beacon round.

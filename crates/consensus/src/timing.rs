@@ -9,6 +9,8 @@ use wildgate_types::{ProducerId, Tuning};
 
 /// Between the copies of any message that is repeated until it has its effect. An idle leader proposes as often.
 pub const RETRANSMISSION_INTERVAL: Duration = Duration::from_secs(1);
+/// The longest time between a leader's messages to a producer. An idle leader sends one heartbeat between two commits.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(550);
 /// After a pause, this many blocks beyond the first may follow back to back: enough for a commit.
 pub(crate) const BURST_BLOCK_COUNT: u32 = 2;
 
@@ -27,6 +29,9 @@ const REPORT_LIFETIME_FACTOR: u32 = 4;
 const SUPERSEDED_REPORT_LIFETIME: Duration = Duration::from_secs(5);
 /// A producer repeats its `TransferNotice` once per `RETRANSMISSION_INTERVAL` while the transfer runs.
 const TRANSFER_NOTICE_LIFETIME: Duration = Duration::from_secs(5);
+
+/// A producer repeats its `Probe::min_view_duration_ms` once per `RETRANSMISSION_INTERVAL` until one of its batches commits.
+const MIN_VIEW_DURATION_LIFETIME: Duration = Duration::from_secs(5);
 
 /// With relays, the validators send a leader at most this many messages of the slow path per `RETRANSMISSION_INTERVAL`.
 const MAX_SLOW_PATH_MESSAGE_COUNT: usize = 125;
@@ -60,6 +65,8 @@ pub(crate) struct Timing {
     /// The same for each producer, with `SUPERSEDED_REPORT_LIFETIME`.
     recent_reports: BTreeMap<ProducerId, (Duration, Duration)>,
     transfers: BTreeMap<ProducerId, Transfer>,
+    /// Each producer's latest `Probe::min_view_duration_ms` above 0, and when it expires.
+    min_view_durations: BTreeMap<ProducerId, (Duration, Duration)>,
 }
 
 impl Timing {
@@ -70,12 +77,14 @@ impl Timing {
             report: None,
             recent_reports: BTreeMap::new(),
             transfers: BTreeMap::new(),
+            min_view_durations: BTreeMap::new(),
         }
     }
 
     pub fn advance_time(&mut self, now: Duration, is_leader: bool) {
         self.report.take_if(|(_, end_time)| *end_time <= now);
         self.recent_reports.retain(|_, (_, end_time)| *end_time > now);
+        self.min_view_durations.retain(|_, (_, end_time)| *end_time > now);
         // On the leader's connection, the repeated notices are queued behind the upload.
         if !is_leader {
             self.transfers.retain(|_, transfer| transfer.end_time > now);
@@ -106,6 +115,18 @@ impl Timing {
     pub fn set_base_timeout(&mut self, now: Duration, producer: ProducerId, base_timeout: Duration) {
         self.recent_reports.insert(producer, (base_timeout, now + SUPERSEDED_REPORT_LIFETIME));
         self.report = Some((base_timeout, now + REPORT_LIFETIME + base_timeout * REPORT_LIFETIME_FACTOR));
+    }
+
+    pub fn set_min_view_duration(&mut self, now: Duration, producer: ProducerId, duration: Duration) {
+        if !duration.is_zero() {
+            self.min_view_durations.insert(producer, (duration, now + MIN_VIEW_DURATION_LIFETIME));
+        }
+    }
+
+    /// The age from which `producer` may end a view. The validators' own timeouts do not depend on it.
+    pub fn find_min_view_duration(&self, producer: ProducerId) -> Duration {
+        let others = self.min_view_durations.iter().filter(|(other, _)| **other != producer);
+        others.map(|(_, &(duration, _))| duration).max().unwrap_or_default()
     }
 
     pub fn set_round_trip(&mut self, round_trip: Duration) {

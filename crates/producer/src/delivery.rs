@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wildgate_consensus::RETRANSMISSION_INTERVAL;
+use wildgate_consensus::{Envelope, RETRANSMISSION_INTERVAL};
 use wildgate_types::{Batch, BatchHeader, Block, Message, SyncInfo, ValidatorIndex, compute_transfer_time};
 
 use crate::window::DeliveryWindow;
@@ -26,10 +26,14 @@ pub(crate) struct Delivery {
     /// The batches of the latest commit proof's uncommitted block.
     certified_headers: Vec<BatchHeader>,
     resend_start_time: Duration,
-    /// For the leader, at the latest sample.
+    /// For the leader and the forwarder, at the latest sample.
     unsent_bytes: usize,
     announced_bytes: usize,
     pub standby: Option<Standby>,
+    /// The validator that passes the batches on, while the leader answers no probe.
+    pub forwarder: Option<ValidatorIndex>,
+    /// Advances with each selection, so that no faulty forwarder stays.
+    pub forwarder_count: usize,
     pub window: DeliveryWindow,
 }
 
@@ -40,6 +44,12 @@ impl Delivery {
 
     pub fn is_certified(&self, batch: &Batch) -> bool {
         self.certified_headers.contains(&batch.signed_header.header)
+    }
+
+    /// `None` without a forwarder.
+    pub fn build_forwarded_envelope(&self, batch: &Batch) -> Option<Envelope> {
+        let recipients = vec![self.forwarder?.into()];
+        Some(Envelope { recipients, message: Message::ForwardedBatch(batch.clone()) })
     }
 
     /// Call when the oldest uncommitted batch changes.

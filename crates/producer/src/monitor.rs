@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use wildgate_consensus::{LightClient, MAX_UNCERTIFIED_COPY_COUNT, RETRANSMISSION_INTERVAL, ShareCollector};
+use wildgate_types::limits::MAX_MESH_VALIDATOR_COUNT;
 use wildgate_types::{
     BlsSignature, CertificateError, Committee, Height, Message, Probe, ProbeStatus, QuorumCertificate, Rank,
     TimeoutCertificate, ValidatorIndex, Verified, View,
@@ -46,6 +47,15 @@ const REPORTED_BACKOFF_DIVISOR: u32 = 2;
 /// A view that another node ends has failed here too if it was late for this share of the base timeout. It exceeds the inverse
 /// of the vote backoff's growth, so a producer that is one step ahead of the others does not grow further.
 const SHARED_FAILURE_FACTOR: f64 = 0.75;
+/// Once others have ended this many views before this producer's deadline, without a commit of its batches, it requires a
+/// least duration of views. Honest producers do so only in an outage, if this one has a longer spacing.
+const MAX_PREMATURE_VIEW_COUNT: u32 = 8;
+/// The certificates that can each restart the deadline for a view's first commit.
+const RESTARTING_CERTIFICATE_COUNT: u32 = 2;
+/// Without a mesh, a new leader gets time for its handshakes once the proposals of this many leaders have reached no quorum.
+const MIN_ISOLATED_LEADER_COUNT: usize = 2;
+/// That time starts at the least base timeout, and each further such leader doubles it, this many times at most.
+const MAX_HANDSHAKE_DOUBLING_COUNT: usize = 4;
 
 /// One leader's time in one view.
 struct ViewState {
@@ -99,6 +109,8 @@ pub(crate) struct LeaderMonitor {
     /// The failed views since the chain's last commit that this producer has not timed, since it skipped them or had no batch.
     /// `None` before the first commit of one of its batches.
     missed_view_count: Option<u32>,
+    /// Since this producer's last commit: the views that others have ended while its batch was not late.
+    premature_view_count: u32,
     /// Until the first commit or probe result.
     is_starting: bool,
     /// The validators that have sent an invalid timeout. Their shares are used last, so each costs one search.
@@ -124,6 +136,7 @@ impl LeaderMonitor {
             statuses: vec![ProbeStatus::default(); committee.get_validator_count()],
             reach_history: ReachHistory::default(),
             missed_view_count: None,
+            premature_view_count: 0,
             is_starting: true,
             suspects: BTreeSet::new(),
             view_state: None,
@@ -202,6 +215,17 @@ impl LeaderMonitor {
         self.round_trip * SLOW_START_ROUND_TRIP_COUNT
     }
 
+    /// Without a mesh, each new leader dials all validators, which no probe measures. If views end sooner, the handshakes
+    /// of successive leaders overlap and slow each other, so no later leader reaches a quorum either.
+    fn compute_handshake_delay(&self) -> Duration {
+        let doubling_count =
+            self.reach_history.count_isolated_leaders().checked_sub(MIN_ISOLATED_LEADER_COUNT);
+        match doubling_count.filter(|_| self.committee.get_validator_count() > MAX_MESH_VALIDATOR_COUNT) {
+            Some(count) => self.base_timeout.get_minimum() * (1 << count.min(MAX_HANDSHAKE_DOUBLING_COUNT)),
+            None => Duration::ZERO,
+        }
+    }
+
     /// Whether slow start would delay a new leader's batches by a block or more.
     pub fn is_network_slow(&self) -> bool {
         self.compute_slow_start_time() >= self.base_timeout.get_minimum()
@@ -219,6 +243,16 @@ impl LeaderMonitor {
     /// Whether an honest validator has timed out, or a probe has left since the view's start or its last commit.
     pub fn is_view_ending(&self) -> bool {
         self.view_state.as_ref().is_some_and(|state| state.has_probe || state.honest_timeout_time.is_some())
+    }
+
+    /// Those of `validators` that have answered a later probe than `leader`, if they include an honest one.
+    pub fn list_forwarders(
+        &self,
+        leader: ValidatorIndex,
+        mut validators: Vec<ValidatorIndex>,
+    ) -> Vec<ValidatorIndex> {
+        validators.retain(|&validator| self.prober.has_later_reply(validator, leader));
+        if validators.len() > self.committee.get_fault_limit() { validators } else { Vec::new() }
     }
 
     pub fn is_probe_open(&self, probe_id: u64) -> bool {
@@ -260,11 +294,10 @@ impl LeaderMonitor {
         let is_late = |batch| {
             view_state.deadline.compute_deadline(self.add_congestion_margin(batch), base_timeout) <= now
         };
-        if is_ended_elsewhere
-            && self.compute_reach() == ProposalReach::PossibleQuorum
-            && oldest.is_some_and(is_late)
-        {
-            self.record_failure();
+        match oldest.filter(|_| is_ended_elsewhere).map(is_late) {
+            Some(true) if self.compute_reach() == ProposalReach::PossibleQuorum => self.record_failure(),
+            Some(false) => self.premature_view_count = self.premature_view_count.saturating_add(1),
+            _ => {}
         }
         self.base_timeout.end_view(self.may_have_late_votes());
     }
@@ -277,7 +310,8 @@ impl LeaderMonitor {
             view,
             (now + congestion_margin).max(delivery_time + self.compute_slow_start_time())
                 + self.spacing
-                + self.view_start_delay,
+                + self.view_start_delay
+                + self.compute_handshake_delay(),
             self.congestion.compute_round_timeout(self.base_timeout.get_minimum()),
         );
         deadline.set_round_trip(self.round_trip);
@@ -310,7 +344,7 @@ impl LeaderMonitor {
     /// `oldest` is the oldest of this producer's batches in the commit, whose proof is from `proof_view`.
     pub fn record_commit(&mut self, now: Duration, oldest: PendingBatch, proof_view: View) {
         self.is_starting = false;
-        self.missed_view_count = Some(0);
+        (self.missed_view_count, self.premature_view_count) = (Some(0), 0);
         self.base_timeout.limit_delays(now.saturating_sub(oldest.start_time));
         let latency =
             now.saturating_sub(oldest.start_time + self.spacing + self.round_trip * COMMIT_ROUND_TRIP_COUNT);
@@ -513,11 +547,22 @@ impl LeaderMonitor {
                 return Some(Message::SyncInfo(light_client.get_sync_info().clone()));
             }
         }
-        let is_probe_due = self.compute_probe_time(oldest).is_some_and(|time| time <= now);
-        let probe = is_probe_due.then(|| self.build_probe(now, light_client));
+        let min_view_duration = self.compute_min_view_duration(oldest);
+        let find_probe_time = |monitor: &Self| {
+            let repeat_time =
+                monitor.prober.get_send_time().map_or(now, |time| time + RETRANSMISSION_INTERVAL);
+            monitor
+                .compute_probe_time(oldest)
+                .into_iter()
+                .chain(min_view_duration.and(Some(repeat_time)))
+                .min()
+        };
+        let is_probe_due = find_probe_time(self).is_some_and(|time| time <= now);
+        let probe =
+            is_probe_due.then(|| self.build_probe(now, min_view_duration.unwrap_or_default(), light_client));
         self.view_state.as_mut()?.has_probe |= is_probe_due;
         let reserve_time = self.view_state.as_ref()?.timeouts.get_reserve_time().filter(|&time| time > now);
-        let times = [self.compute_failure_time(oldest), self.compute_probe_time(oldest), reserve_time];
+        let times = [self.compute_failure_time(oldest), find_probe_time(self), reserve_time];
         self.next_deadline = times.into_iter().flatten().min();
         probe
     }
@@ -571,13 +616,29 @@ impl LeaderMonitor {
         Some(Verified::assume_verified(TimeoutCertificate { view: *view, aggregate: aggregate? }))
     }
 
-    fn build_probe(&mut self, now: Duration, light_client: &LightClient) -> Message {
+    /// `None` unless others keep ending views early. A view of this duration commits `oldest`, or counts as failed here and
+    /// so lengthens the next.
+    fn compute_min_view_duration(&self, oldest: Option<PendingBatch>) -> Option<Duration> {
+        let ViewState { deadline, start_time, .. } =
+            self.view_state.as_ref().filter(|_| self.premature_view_count >= MAX_PREMATURE_VIEW_COUNT)?;
+        let base_timeout = self.base_timeout.get_value().max(self.base_timeout.get_vote_backoff());
+        let duration = deadline.compute_deadline(oldest?, base_timeout).saturating_sub(*start_time);
+        Some(duration + base_timeout * RESTARTING_CERTIFICATE_COUNT)
+    }
+
+    fn build_probe(
+        &mut self,
+        now: Duration,
+        min_view_duration: Duration,
+        light_client: &LightClient,
+    ) -> Message {
         self.prober.start_probe(now);
         let base_timeout =
             self.get_block_interval().max(self.base_timeout.get_vote_backoff() / REPORTED_BACKOFF_DIVISOR);
         Message::Probe(Probe {
             probe_id: now.as_nanos() as u64,
             base_timeout_us: base_timeout.as_micros().try_into().unwrap_or(u32::MAX),
+            min_view_duration_ms: min_view_duration.as_millis().try_into().unwrap_or(u32::MAX),
             view: light_client.get_view(),
             sync_info: light_client.get_sync_info().clone(),
         })

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use wildgate_consensus::RETRANSMISSION_INTERVAL;
+use wildgate_consensus::{HEARTBEAT_INTERVAL, RETRANSMISSION_INTERVAL};
 use wildgate_types::limits::MAX_URGENT_SYNC_BLOCK_COUNT;
 use wildgate_types::{Height, ProducerId, ValidatorIndex};
 
@@ -16,6 +16,8 @@ pub(crate) const INITIAL_POLL_WIDTH: usize = 4;
 const PENALTY_DURATION: Duration = Duration::from_secs(2);
 /// With its doubling, the second poll follows an idle leader's next commit, and neither interval reaches 1 s.
 const SILENT_LEADER_POLL_INTERVAL: Duration = Duration::from_millis(400);
+/// The leader counts as silent once its heartbeat is this late.
+const MAX_HEARTBEAT_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Default)]
 struct ValidatorState {
@@ -38,8 +40,10 @@ pub(crate) struct ProgressPoller {
     start_time: Duration,
     /// Since the last progress.
     poll_count: u32,
-    /// The last commit came from a validator that does not lead, so the next one may not be pushed either.
+    /// A heartbeat is missing, or the last commit came from a validator that does not lead. The next may not be pushed.
     pub is_leader_silent: bool,
+    /// When the leader's next report or heartbeat is overdue; `None` after the poll for that.
+    heartbeat_deadline: Option<Duration>,
 }
 
 impl ProgressPoller {
@@ -51,6 +55,7 @@ impl ProgressPoller {
             start_time: now,
             poll_count: 0,
             is_leader_silent: false,
+            heartbeat_deadline: None,
         }
     }
 
@@ -92,6 +97,11 @@ impl ProgressPoller {
         (self.start_time, self.poll_count) = (now, 0);
     }
 
+    /// Call on each report or heartbeat of the leader.
+    pub fn record_leader_message(&mut self, now: Duration) {
+        self.heartbeat_deadline = Some(now + HEARTBEAT_INTERVAL + MAX_HEARTBEAT_DELAY);
+    }
+
     /// Whether to ask `claimant` for the blocks from `first_height`. Each is asked once, whatever the others claim.
     pub fn reserve_request(&mut self, claimant: ValidatorIndex, first_height: Height) -> bool {
         self.validators[claimant.to_usize()].requested_height.replace(first_height) != Some(first_height)
@@ -104,11 +114,13 @@ impl ProgressPoller {
         let urgent_interval =
             urgent_interval.or(self.is_leader_silent.then_some(SILENT_LEADER_POLL_INTERVAL));
         let back_off = |urgent: Duration| urgent.saturating_mul(2_u32.saturating_pow(self.poll_count));
-        self.start_time + urgent_interval.map_or(interval, back_off).min(interval)
+        let time = self.start_time + urgent_interval.map_or(interval, back_off).min(interval);
+        self.heartbeat_deadline.filter(|_| self.poll_count == 0).map_or(time, |deadline| deadline.min(time))
     }
 
     /// The next validators in rotation.
     pub fn select_validators(&mut self, now: Duration) -> Vec<ValidatorIndex> {
+        self.is_leader_silent |= self.heartbeat_deadline.take_if(|deadline| *deadline <= now).is_some();
         let width = INITIAL_POLL_WIDTH.saturating_mul(2_usize.saturating_pow(self.poll_count));
         (self.start_time, self.poll_count) = (now, self.poll_count.saturating_add(1));
         self.validators.iter_mut().for_each(|validator| validator.requested_height = None);

@@ -67,6 +67,11 @@ impl Prober {
         self.answered_time.map(|time| (time, self.result_time - time))
     }
 
+    /// Whether `validator` has answered a later probe than `other` has.
+    pub fn has_later_reply(&self, validator: ValidatorIndex, other: ValidatorIndex) -> bool {
+        self.latest_replies[validator.to_usize()].0 > self.latest_replies[other.to_usize()].0
+    }
+
     /// The longest of the validators' latest reply times.
     pub fn find_slowest_reply(&self) -> Duration {
         self.latest_replies.iter().map(|&(_, duration)| duration).max().unwrap_or_default()

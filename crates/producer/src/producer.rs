@@ -324,6 +324,11 @@ impl<Reply> Producer<Reply> {
     }
 
     pub fn handle_message(&mut self, now: Now, sender: Peer, message: Message) {
+        if matches!(message, Message::Progress(_) | Message::Heartbeat)
+            && self.light_client.get_leader().map(Peer::Validator) == Some(sender)
+        {
+            self.poller.record_leader_message(now.elapsed);
+        }
         match (sender, message) {
             (Peer::Validator(sender), Message::Progress(progress))
                 if !self.poller.is_penalized(now.elapsed, sender) =>
@@ -335,12 +340,17 @@ impl<Reply> Producer<Reply> {
                 self.poller.penalize_validator(now.elapsed, sender);
             }
             (Peer::Validator(sender), Message::ProbeReply { probe_id, view, signature, status }) => {
+                if self.light_client.get_leader() == Some(sender) {
+                    self.delivery.forwarder = None;
+                }
                 // The leader's latest certificate decides whether the arriving message is a repeated proposal.
                 if status.is_receiving {
                     self.verify_deferred_report(now);
                 }
                 self.monitor.record_probe_status(sender, probe_id, view, status);
-                self.monitor.insert_share(sender, view, signature);
+                if let Some(signature) = signature {
+                    self.monitor.insert_share(sender, view, signature);
+                }
                 self.monitor.record_probe_reply(now.elapsed, sender, probe_id);
             }
             (Peer::Validator(sender), Message::Timeout(Timeout { view, signature, sync_info })) => {
@@ -492,6 +502,7 @@ impl<Reply> Producer<Reply> {
         }
         if self.compute_resend_time().is_some_and(|time| time <= now.elapsed) {
             self.resend_batches(now);
+            self.forward_batches();
         }
     }
 

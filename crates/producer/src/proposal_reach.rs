@@ -83,6 +83,10 @@ impl ReachHistory {
             if reach == ProposalReach::Unproven { self.unproven_view_count + 1 } else { 0 };
     }
 
+    pub fn count_isolated_leaders(&self) -> usize {
+        self.isolated_leaders.len()
+    }
+
     /// Whether an honest leader's proposal was lost, and not just late. No timeout helps then.
     pub fn indicates_partition(&self, committee: &Committee) -> bool {
         self.isolated_leaders.len() > committee.get_fault_limit()

@@ -35,10 +35,6 @@ const MAX_STOPPED_PEER_BACKOFF: Duration = Duration::from_secs(2);
 /// A leader without an operator's values costs nothing, as producers submit them too.
 const MAX_OPERATOR_BACKOFF: Duration = Duration::from_secs(4);
 
-/// With more, validators connect only on demand. A full mesh of 1,000 takes too much socket memory on one machine, and
-/// on 125 small ones its handshakes starve the launch (`journal/where-the-time-goes-on-many-machines.md`).
-pub(crate) const MAX_MESH_VALIDATOR_COUNT: usize = 200;
-
 /// The address at which `identity` dials `peer`; `None` if only `peer` can open the connection.
 pub(crate) fn find_address(addresses: &AddressBook, identity: Peer, peer: Peer) -> Option<String> {
     let node = match (identity, peer) {

@@ -117,7 +117,7 @@ impl Transport {
         let create_link = |peer| Link::new(identity, peer, dialer::find_address(&addresses, identity, peer));
         let endpoint = Arc::new(Endpoint {
             links: LinkTable::new(&committee, identity, create_link),
-            has_mesh: addresses.validators.len() <= dialer::MAX_MESH_VALIDATOR_COUNT,
+            has_mesh: addresses.validators.len() <= wildgate_types::limits::MAX_MESH_VALIDATOR_COUNT,
             dial_window: DialWindow::new(committee.get_validator_count()),
             credentials: Credentials::new(committee, identity, keys, &addresses.instance_id),
             throttle_count: AtomicU64::default(),

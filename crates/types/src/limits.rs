@@ -58,3 +58,7 @@ pub const SEGMENT_BLOCK_COUNT: u64 = 1_024;
 pub const MAX_URGENT_SYNC_BLOCK_COUNT: u64 = 256;
 /// The encoded size of its blocks at which a `CommittedSegment` does so too.
 pub const SEGMENT_BYTES: usize = 4 * MIB;
+
+/// With more validators, they connect only on demand. A full mesh of 1,000 takes too much socket memory on one machine, and
+/// on 125 small ones its handshakes starve the launch (`journal/where-the-time-goes-on-many-machines.md`).
+pub const MAX_MESH_VALIDATOR_COUNT: usize = 200;

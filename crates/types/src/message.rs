@@ -54,11 +54,12 @@ pub enum Message {
     },
     Progress(Progress),
     Probe(Probe),
-    /// `signature` is a timeout for `view`, which only the producer gets.
+    /// `signature` is a timeout for `view`, which only the producer gets. It is `None` while `view` is shorter than another
+    /// producer's `Probe::min_view_duration_ms`.
     ProbeReply {
         probe_id: u64,
         view: View,
-        signature: BlsSignature,
+        signature: Option<BlsSignature>,
         status: ProbeStatus,
     },
 
@@ -143,6 +144,11 @@ pub enum Message {
 
     /// For the relay layer, which passes the messages in it to the state machine.
     Relay(crate::RelayMessage),
+
+    /// From a producer that does not reach the leader to another validator, and from that validator to the leader.
+    ForwardedBatch(Batch),
+    /// From the leader to the producers, between reports that are far apart.
+    Heartbeat,
 }
 
 fn decode_proposals(reader: &mut impl io::Read) -> io::Result<Vec<Proposal>> {
@@ -237,6 +243,8 @@ pub struct Probe {
     pub probe_id: u64,
     /// The producer's base timeout without its backoff, or a share of its vote backoff. It bounds a leader's block interval.
     pub base_timeout_us: u32,
+    /// Unless it is 0: others have ended views before this producer's deadline, so no other producer may end a shorter one.
+    pub min_view_duration_ms: u32,
     pub view: View,
     /// Proves `view`.
     pub sync_info: SyncInfo,

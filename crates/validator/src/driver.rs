@@ -313,6 +313,13 @@ impl Driver {
                 wildgate_payload::expand_batch(&self.validator.committee, &mut batch);
                 Input::Message(peer, Message::Batch(batch))
             }
+            TransportEvent::Message(peer @ Peer::Validator(sender), Message::ForwardedBatch(mut batch)) => {
+                if !self.participant.accepts_forwarded_batch(sender, &batch.signed_header) {
+                    return Ok(());
+                }
+                wildgate_payload::expand_batch(&self.validator.committee, &mut batch);
+                Input::Message(peer, Message::ForwardedBatch(batch))
+            }
             TransportEvent::Message(peer, message) if self.relay_layer.is_some() => {
                 return self.receive_through_relays(peer, message);
             }

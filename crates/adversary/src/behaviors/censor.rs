@@ -21,7 +21,7 @@ impl Attack for Censor {
     fn intercept_input(&mut self, context: &mut AttackContext<'_>, input: Input) -> Option<Input> {
         let censored_key = context.hostility.censored_key.as_deref();
         match &input {
-            Input::Message(_, Message::Batch(batch))
+            Input::Message(_, Message::Batch(batch) | Message::ForwardedBatch(batch))
                 if censored_key.is_none_or(|key| contains_key(batch, key)) =>
             {
                 // Makes the replica propose empty blocks, so that it looks busy.

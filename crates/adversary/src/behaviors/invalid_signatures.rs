@@ -33,7 +33,8 @@ pub(super) struct InvalidSignatures {
 fn find_signature(message: &mut Message) -> Option<&mut BlsSignature> {
     Some(match message {
         Message::Vote(vote) => &mut vote.signature,
-        Message::Timeout(Timeout { signature, .. }) | Message::ProbeReply { signature, .. } => signature,
+        Message::Timeout(Timeout { signature, .. })
+        | Message::ProbeReply { signature: Some(signature), .. } => signature,
         Message::SyncInfo(sync_info) | Message::Status { sync_info, .. } => {
             match &mut sync_info.timeout_certificate {
                 Some(certificate) => &mut certificate.aggregate.signature,

@@ -11,7 +11,7 @@ impl Attack for OmitBeacon {
     fn intercept_input(&mut self, context: &mut AttackContext<'_>, input: Input) -> Option<Input> {
         match &input {
             Input::Message(_, Message::Attestation(_)) => {}
-            Input::Message(_, Message::Batch(batch))
+            Input::Message(_, Message::Batch(batch) | Message::ForwardedBatch(batch))
                 if !batch.signed_header.header.beacon_entries.is_empty() => {}
             _ => return Some(input),
         }

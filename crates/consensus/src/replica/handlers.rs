@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use wildgate_types::{
-    History, Message, Peer, Probe, ProducerId, Proposal, QuorumCertificate, SyncInfo, SyncResponse, Timeout,
-    ValidatorIndex, Verified, Vote, VoteData,
+    Batch, History, Message, Peer, Probe, ProducerId, Proposal, QuorumCertificate, SignedBatchHeader,
+    SyncInfo, SyncResponse, Timeout, ValidatorIndex, Verified, Vote, VoteData,
 };
 
 use super::{Replica, ViewMessage};
@@ -44,26 +44,29 @@ impl Replica {
             }
             (
                 Peer::Producer(producer),
-                Message::Probe(Probe { probe_id, base_timeout_us, view, sync_info }),
+                Message::Probe(Probe { probe_id, base_timeout_us, min_view_duration_ms, view, sync_info }),
             ) => {
                 self.context.timing.set_base_timeout(
                     self.context.now,
                     producer,
                     Duration::from_micros(base_timeout_us.into()),
                 );
+                let min_view_duration = Duration::from_millis(min_view_duration_ms.into());
+                self.context.timing.set_min_view_duration(self.context.now, producer, min_view_duration);
                 if view > self.context.view {
                     self.handle_sync_info(peer, &sync_info)?;
                     self.view.record_producer_view(&self.context, &self.certificates, view);
                 }
                 return Ok(Some(ViewMessage::Probe { producer, probe_id, view }));
             }
-            (Peer::Producer(_), Message::SyncInfo(sync_info)) => {
+            (Peer::Producer(producer), Message::SyncInfo(sync_info)) => {
                 // A producer can get a real certificate for this view with one probe. `answer_past_timeout`
                 // replaces each forged one in a view's time, so only an epoch's first few go unchecked.
                 if let Some(certificate) = &sync_info.timeout_certificate
                     && certificate.view == self.context.view
                     && certificate.view.attempt as usize <= self.context.committee.get_fault_limit()
                     && certificate.view >= self.certificates.get_proven_view()
+                    && self.pacemaker.may_end_view(&self.context, producer)
                 {
                     self.certificates
                         .apply_timeout_certificate(Verified::assume_verified(certificate.clone()));
@@ -113,6 +116,7 @@ impl Replica {
                     self.record_unused_certificate(&certificate);
                 }
             }
+            Message::ForwardedBatch(batch) => self.handle_forwarded_batch(sender, batch),
             Message::StatusRequest { nonce } => self.answer_status_request(sender, nonce),
             Message::SyncRequest { first_height } => self.answer_sync_request(sender, first_height, history),
             Message::Recovering { view } => {
@@ -141,6 +145,11 @@ impl Replica {
                     None => self.certificates.verify_deferred(&mut self.effects),
                 }
             }
+            Message::ForwardedBatch(batch) if batch.signed_header.header.producer == producer => {
+                if !self.context.is_leader() {
+                    self.effects.send_message([self.context.leader], Message::ForwardedBatch(batch));
+                }
+            }
             Message::EntryPreview { entries, spread_ms, timeout_ms } => {
                 let [spread, timeout] =
                     [spread_ms, timeout_ms].map(|ms| std::time::Duration::from_millis(ms.into()));
@@ -158,6 +167,23 @@ impl Replica {
             message => return Err(Violation::UnexpectedMessage((&message).into())),
         }
         Ok(())
+    }
+
+    /// Whether the shards of a batch that `sender` has forwarded are worth encoding and checking.
+    pub fn accepts_forwarded_batch(&self, sender: ValidatorIndex, signed_header: &SignedBatchHeader) -> bool {
+        self.context.is_leader()
+            && self.budgets.allows_forwarding(self.context.now, sender.into())
+            && signed_header.verify_signature(&self.context.committee).is_ok()
+            && self.pools.batches.is_batch_new(self.get_chain(), signed_header)
+    }
+
+    fn handle_forwarded_batch(&mut self, sender: ValidatorIndex, batch: Batch) {
+        if !self.accepts_forwarded_batch(sender, &batch.signed_header) {
+            return;
+        }
+        if self.pools.batches.insert_batch(self.certificates.get_chain(), batch).is_err() {
+            self.budgets.suspend_forwarding(self.context.now, sender.into());
+        }
     }
 
     pub(super) fn handle_connection(&mut self, peer: Peer, is_connected: bool) {

@@ -38,10 +38,14 @@ impl Replica {
             foreign_backlog_bytes: self.publisher.sum_foreign_backlogs(producer),
         };
         let signature = self.pacemaker.sign_timeout(context, &mut self.certificates, effects);
-        effects.send_after_fsync(
-            [producer],
-            signature.map(|signature| Message::ProbeReply { probe_id, view, signature, status }),
-        );
+        let may_end_view = self.pacemaker.may_end_view(context, producer);
+        let build_reply = |signature| Message::ProbeReply {
+            probe_id,
+            view,
+            signature: may_end_view.then_some(signature),
+            status,
+        };
+        effects.send_after_fsync([producer], signature.map(build_reply));
     }
 
     pub(super) fn reply_with_sync_info(&mut self, recipient: ValidatorIndex) {

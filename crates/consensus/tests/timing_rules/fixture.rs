@@ -235,7 +235,7 @@ impl Fixture {
         let (base_timeout_us, view) = (base_timeout.as_micros() as u32, get_view(attempt));
         self.deliver_producer_message(
             0,
-            Message::Probe(Probe { probe_id: 0, base_timeout_us, view, sync_info }),
+            Message::Probe(Probe { probe_id: 0, base_timeout_us, min_view_duration_ms: 0, view, sync_info }),
         );
     }
 

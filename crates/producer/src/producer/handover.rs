@@ -1,4 +1,4 @@
-//! Sends the uncommitted batches to a new leader, or to its successor ahead of time.
+//! Sends the uncommitted batches to a new leader, or to its successor ahead of time, or through another validator.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use crate::window::FIRST_BLOCK_BYTES;
 impl<Reply> Producer<Reply> {
     /// Call before `handle_timer`, and after sending batches.
     /// `count_unsent_bytes` gives the bytes for a peer that have not left this machine.
-    pub fn sample_upload(&mut self, now: Now, count_unsent_bytes: impl FnOnce(Peer) -> usize) {
+    pub fn sample_upload(&mut self, now: Now, mut count_unsent_bytes: impl FnMut(Peer) -> usize) {
         let Some((_, leader)) = self.monitor.get_view_and_leader().filter(|_| self.has_uncommitted_batch())
         else {
             return;
@@ -22,7 +22,9 @@ impl<Reply> Producer<Reply> {
         // A deadline allows for a block interval between a batch's first record and its departure.
         let start_time = now.elapsed.saturating_sub(self.monitor.get_block_interval());
         let oldest_bytes = self.stream.postpone_unsent_batches(unsent_bytes, start_time);
-        self.delivery.record_unsent_bytes(now.elapsed, unsent_bytes);
+        let forwarded_bytes =
+            self.delivery.forwarder.map_or(0, |forwarder| count_unsent_bytes(forwarder.into()));
+        self.delivery.record_unsent_bytes(now.elapsed, unsent_bytes + forwarded_bytes);
         self.monitor.transfer.record_unsent_bytes(now.elapsed, oldest_bytes);
     }
 
@@ -39,6 +41,7 @@ impl<Reply> Producer<Reply> {
 
     /// Selects the batches for the first block of `view`. With `has_batches`, its leader has been the standby.
     pub(super) fn start_delivery(&mut self, view: View, has_batches: bool) {
+        self.delivery.forwarder = None;
         if view.attempt > 0 {
             self.delivery.window.record_failed_view();
         }
@@ -56,6 +59,7 @@ impl<Reply> Producer<Reply> {
     pub(super) fn deliver_batches(&mut self, now: Now) {
         let start_time = now.elapsed.saturating_sub(self.monitor.get_block_interval());
         for batch in self.stream.deliver_batches(self.delivery.window.get_byte_count(), start_time) {
+            self.output.messages.extend(self.delivery.build_forwarded_envelope(&batch));
             let standby = self.delivery.standby.map(|standby| standby.validator);
             let recipients = self.light_client.get_leader().into_iter().chain(standby);
             let recipients = recipients.map(Peer::Validator).collect();
@@ -120,6 +124,21 @@ impl<Reply> Producer<Reply> {
 
     pub(super) fn resend_batches(&mut self, now: Now) {
         self.send_handover(now, false);
+    }
+
+    /// A leader that this producer does not reach can be deposed only by a quorum of the others. Without one it keeps its
+    /// view, so it gets the batches through a validator that answers probes. Each call selects the next such validator.
+    pub(super) fn forward_batches(&mut self) {
+        let Some((view, leader)) = self.monitor.get_view_and_leader() else { return };
+        let Some(schedule) = self.light_client.get_chain().compute_schedule(view.epoch) else { return };
+        let forwarders = self.monitor.list_forwarders(leader, schedule.list_successors(view.attempt));
+        let index = self.delivery.forwarder_count.checked_rem(forwarders.len());
+        self.delivery.forwarder = index.map(|index| forwarders[index]);
+        self.delivery.forwarder_count += 1;
+        let batches = self.stream.list_delivered();
+        self.output
+            .messages
+            .extend(batches.filter_map(|sent| self.delivery.build_forwarded_envelope(&sent.batch)));
     }
 
     /// With `has_batches`, the leader has received them as the standby.

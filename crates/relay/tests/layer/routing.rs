@@ -197,6 +197,7 @@ fn a_view_after_eight_failed_ones_is_direct_until_it_has_a_certificate() {
     let (view, mut sync_info) = (View::new(Epoch(0), 8), decode_zeros::<SyncInfo>());
     for (probe_id, expected_count) in [(1, 32), (2, 0)] {
         network.broadcast_message(Message::Probe(Probe {
+            min_view_duration_ms: 0,
             probe_id,
             view,
             sync_info: sync_info.clone(),

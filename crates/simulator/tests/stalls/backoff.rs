@@ -59,7 +59,12 @@ fn check_old_replies_in_partition(attack: &str, select_probe_id: impl Fn(u64) ->
         let (view, probe_id) = (View::default(), select_probe_id(first_probe_id));
         let signature = sign_timeout(coalition.cluster.get_committee(), member, view);
         finish_partition(&mut coalition, |coalition| {
-            let reply = Message::ProbeReply { probe_id, view, signature, status: Default::default() };
+            let reply = Message::ProbeReply {
+                probe_id,
+                view,
+                signature: Some(signature),
+                status: Default::default(),
+            };
             coalition.cluster.send_message(member.to_usize(), &[ProducerId(0).into()], reply);
         });
         coalition.assert_service(attack, BOUNDS);

@@ -66,7 +66,7 @@ impl Traffic {
                 self.received_shares.entry(timeout.view).or_default().insert(signer, timeout.signature);
             }
             (_, _, Message::ProbeReply { probe_id: INJECTED_PROBE_ID, .. }) => return false,
-            (Peer::Validator(signer), _, Message::ProbeReply { view, signature, .. })
+            (Peer::Validator(signer), _, Message::ProbeReply { view, signature: Some(signature), .. })
                 if !is_hostile(signer) =>
             {
                 self.probe_shares.entry(*view).or_default().insert(signer, *signature);

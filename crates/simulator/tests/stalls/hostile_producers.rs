@@ -3,25 +3,43 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
+use wildgate_simulator::{Cluster, DiskFault};
 use wildgate_types::*;
 
 use crate::load::MILLISECOND;
+use crate::measurement::check_seeds;
 use crate::messages::*;
 use crate::restarted_producers::start_two_producers;
 use crate::support::*;
 
 const HOSTILE_INDEX: usize = 1;
 
-/// The hostile producer forms a timeout certificate from each probe, and sends it if `sends_certificates`.
-/// Requires a receipt for the other producer.
-fn check_hostile_producer(sends_certificates: bool) {
-    let mut cluster = start_two_producers(1, 4);
+#[derive(Clone, Copy, Debug)]
+struct Attack {
+    probe_interval: Duration,
+    /// Between validators.
+    link_delay: Duration,
+    min_view_duration_ms: u32,
+    sends_certificates: bool,
+}
+
+const DEFAULT_ATTACK: Attack = Attack {
+    probe_interval: Duration::from_millis(50),
+    link_delay: Duration::from_millis(50),
+    min_view_duration_ms: 0,
+    sends_certificates: true,
+};
+
+/// The hostile producer forms a timeout certificate from each probe that a quorum signs.
+/// Requires a receipt for the other producer in each of three periods of 30 s.
+fn check_hostile_producer(mut cluster: Cluster, attack: Attack) {
     let (committee, endpoint) =
         (cluster.get_committee().clone(), cluster.get_producer_endpoint(HOSTILE_INDEX));
     let recipients: Vec<Peer> = committee.list_validators().map(Peer::from).collect();
     (0..recipients.len()).for_each(|validator| {
-        (0..recipients.len()).for_each(|peer| cluster.set_link_delay(validator, peer, 50 * MILLISECOND))
+        (0..recipients.len()).for_each(|peer| cluster.set_link_delay(validator, peer, attack.link_delay))
     });
     let shares_by_view = Rc::new(RefCell::new(BTreeMap::<View, Shares>::new()));
     let received_shares = shares_by_view.clone();
@@ -30,49 +48,95 @@ fn check_hostile_producer(sends_certificates: bool) {
             Peer::Validator(signer),
             &Message::ProbeReply { probe_id: INJECTED_PROBE_ID, view, signature, .. },
         ) => {
-            received_shares.borrow_mut().entry(view).or_default().insert(signer, signature);
+            received_shares
+                .borrow_mut()
+                .entry(view)
+                .or_default()
+                .extend(signature.map(|share| (signer, share)));
             false
+        }
+        // The hostile producer's own code would cooperate, and get receipts.
+        (Peer::Producer(producer), Message::Probe(probe)) if producer.to_usize() == HOSTILE_INDEX => {
+            probe.probe_id == INJECTED_PROBE_ID
+        }
+        (Peer::Producer(producer), Message::Batch(_) | Message::ForwardedBatch(_)) => {
+            producer.to_usize() != HOSTILE_INDEX
         }
         _ => true,
     });
     let probe = Message::Probe(Probe {
         probe_id: INJECTED_PROBE_ID,
         base_timeout_us: cluster.get_config().tuning.block_interval.as_micros() as u32,
+        min_view_duration_ms: attack.min_view_duration_ms,
         view: View::default(),
         sync_info: SyncInfo::create_genesis(&committee),
     });
     let mut certificate_count = 0;
-    let [first_height, last_height] = [SECOND, 30 * SECOND].map(|duration| {
+    let receipt_counts = [SECOND, 30 * SECOND, 30 * SECOND, 30 * SECOND].map(|duration| {
         let end_time = cluster.get_time() + duration;
         while cluster.get_time() < end_time {
             cluster.send_message(endpoint, &recipients, probe.clone());
-            cluster.run_for(50 * MILLISECOND);
+            cluster.run_for(attack.probe_interval);
             for (view, shares) in shares_by_view.take() {
                 if shares.len() >= committee.get_quorum() {
                     certificate_count += 1;
                     let sync_info =
                         build_sync_info(&committee, aggregate_timeouts(&committee, view, &shares, &[]));
-                    if sends_certificates {
+                    if attack.sends_certificates {
                         cluster.send_message(endpoint, &recipients, Message::SyncInfo(sync_info));
                     }
                 }
             }
         }
-        cluster.get_saved_height(0)
+        cluster.get_receipts().len()
     });
     assert!(cluster.get_failures().is_empty(), "{:?}", cluster.get_failures());
     assert!(certificate_count > 0, "no quorum answered a probe");
-    assert!(last_height > first_height, "no receipt in 30 s with {certificate_count} timeout certificates");
+    assert!(
+        receipt_counts.is_sorted_by(|first, second| first < second),
+        "no receipt in 30 s with {certificate_count} timeout certificates: {attack:?}, {receipt_counts:?}"
+    );
 }
 
 #[test]
 fn producer_that_only_probes_does_not_stop_commits() {
-    check_hostile_producer(false);
+    check_hostile_producer(start_two_producers(1, 4), Attack { sends_certificates: false, ..DEFAULT_ATTACK });
 }
 
-/// A known issue: validators sign a timeout for every probe.
+#[test]
+fn writer_that_ends_every_view_does_not_stop_commits() {
+    for (interval_ms, delay_ms) in [(5, 5), (5, 50), (50, 50), (20, 200), (150, 200), (400, 400), (50, 600)] {
+        let (probe_interval, link_delay) = (interval_ms * MILLISECOND, delay_ms * MILLISECOND);
+        check_seeds(4, |seed| {
+            let cluster = start_two_producers(seed, 4 + 3 * (seed as usize % 2));
+            check_hostile_producer(cluster, Attack { probe_interval, link_delay, ..DEFAULT_ATTACK });
+        });
+    }
+}
+
+/// Neither producer gets a timeout then, so the validators replace the crashed leader by themselves.
+#[test]
+fn writer_that_requires_endless_views_does_not_stop_commits() {
+    check_seeds(4, |seed| {
+        let mut cluster = start_two_producers(seed, 7);
+        cluster.crash_validator(get_leader(&cluster).to_usize(), DiskFault::Keep);
+        check_hostile_producer(cluster, Attack { min_view_duration_ms: u32::MAX, ..DEFAULT_ATTACK });
+    });
+}
+
+/// A known issue: validators take a producer's `TransferNotice` without a bound.
 #[test]
 #[should_panic(expected = "no receipt in 30 s")]
-fn writer_that_ends_every_view_does_not_stop_commits() {
-    check_hostile_producer(true);
+fn writer_that_announces_an_endless_transfer_does_not_stop_commits() {
+    let mut cluster = start_two_producers(1, 4);
+    let recipients: Vec<Peer> = cluster.get_committee().list_validators().map(Peer::from).collect();
+    let endpoint = cluster.get_producer_endpoint(HOSTILE_INDEX);
+    let [first_count, last_count] = [5, 30].map(|duration_s| {
+        for _ in 0..duration_s {
+            cluster.send_message(endpoint, &recipients, Message::TransferNotice { timeout_ms: u32::MAX });
+            cluster.run_for(SECOND);
+        }
+        cluster.get_receipts().len()
+    });
+    assert!(last_count > first_count, "no receipt in 30 s");
 }

@@ -4,10 +4,12 @@
 
 mod backoff;
 mod coalition;
+mod handshakes;
 mod hidden_certificates;
 mod hostile_producers;
 mod lagging_validators;
 mod load;
+mod lost_leader_link;
 mod lost_votes;
 mod many_producers;
 #[path = "../coalitions/measurement.rs"]

@@ -74,6 +74,7 @@ pub fn set_base_timeout(cluster: &mut Cluster, validator: ValidatorIndex, base_t
     let probe = Probe {
         probe_id: INJECTED_PROBE_ID,
         base_timeout_us: base_timeout.as_micros() as u32,
+        min_view_duration_ms: 0,
         view: View::new(Epoch(u64::MAX), 0),
         sync_info: SyncInfo::create_genesis(cluster.get_committee()),
     };

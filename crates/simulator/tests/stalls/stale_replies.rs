@@ -21,7 +21,8 @@ fn answer_old_probe(coalition: &mut Coalition, fraction: f64) {
     let last_id = probe_ids[0] + coalition.get_elapsed_time().mul_f64(fraction).as_nanos() as u64;
     let probe_id = probe_ids[probe_ids.partition_point(|&probe_id| probe_id <= last_id) - 1];
     let signature = sign_timeout(coalition.cluster.get_committee(), member, view);
-    let reply = Message::ProbeReply { probe_id, view, signature, status: Default::default() };
+    let reply =
+        Message::ProbeReply { probe_id, view, signature: Some(signature), status: Default::default() };
     coalition.cluster.send_message(member.to_usize(), &[ProducerId(0).into()], reply);
 }
 

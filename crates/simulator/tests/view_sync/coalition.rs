@@ -168,7 +168,12 @@ impl Coalition {
             cluster.send_message(
                 forger.to_usize(),
                 &[PRODUCER],
-                Message::ProbeReply { probe_id: 0, view, signature, status: Default::default() },
+                Message::ProbeReply {
+                    probe_id: 0,
+                    view,
+                    signature: Some(signature),
+                    status: Default::default(),
+                },
             );
         }
         if should_provoke && self.members.contains(&leader) {

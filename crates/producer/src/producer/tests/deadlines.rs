@@ -65,7 +65,7 @@ impl Fixture {
         status: ProbeStatus,
     ) {
         let reply =
-            Message::ProbeReply { probe_id, view, signature: self.sign_timeout(sender, view), status };
+            Message::ProbeReply { probe_id, view, signature: Some(self.sign_timeout(sender, view)), status };
         self.producer.handle_message(self.now, ValidatorIndex(sender).into(), reply);
     }
 
@@ -83,7 +83,7 @@ impl Fixture {
                     let reply = Message::ProbeReply {
                         probe_id: probe.probe_id,
                         view: probe.view,
-                        signature,
+                        signature: Some(signature),
                         status: Default::default(),
                     };
                     replies.push_back((self.now.elapsed + reply_delay, ValidatorIndex(sender), reply));
@@ -656,8 +656,12 @@ fn foreign_backlog_extends_the_deadline_only_if_more_than_f_validators_report_it
         for sender in 0..3 {
             let foreign_backlog_bytes = if sender < reporter_count { 16 << 20 } else { 0 };
             let status = ProbeStatus { foreign_backlog_bytes, ..ProbeStatus::default() };
-            let reply =
-                Message::ProbeReply { probe_id, view, signature: fixture.sign_timeout(sender, view), status };
+            let reply = Message::ProbeReply {
+                probe_id,
+                view,
+                signature: Some(fixture.sign_timeout(sender, view)),
+                status,
+            };
             fixture.producer.handle_message(fixture.now, ValidatorIndex(sender).into(), reply);
         }
         fixture.poll_output();

@@ -1,0 +1,17 @@
+# A gateway without its link to the leader
+
+With exactly a quorum running, [no timeout certificate forms without the leader](bugs/gateway-without-leader-link-stalls-writes.md). Either the leader's timeout or the batch must take another route.
+
+| Option | Verdict |
+|---|---|
+| A validator relays the probe and the reply | The reply is a signed timeout, so a hostile relay would collect those that only the producer may see. The probe would also need the writer's signature. Not built. |
+| Validators time out once `f + 1` others have | One spurious honest timeout and `f` hostile ones would depose any leader. Not built. |
+| Empty commits do not restart a validator's timer while a producer reports a late batch | It takes over 3 s, and gives each writer another way to end views. Not built. |
+| **A validator forwards the batch** | Chosen. A batch has its writer's signature, and no view has to end. |
+
+Forwarding starts with the repeat of the batches, because that timer already waits for a running upload. An earlier start would double the load of a slow uplink whenever the leader's probe is queued behind a batch.
+
+The forwarder passes the payload on without encoding it, which keeps it within the frame limit between validators. The leader encodes the shards only for a signed header that is neither committed nor pooled.
+Otherwise each hostile validator could cause an encoding of 17 MiB per second.
+
+An invalid forwarded batch is no violation of its forwarder. If it were, a hostile writer could make the leader ignore the votes of honest validators.
