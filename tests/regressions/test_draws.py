@@ -14,9 +14,9 @@ import wildgate
 from harness.clocks import build_clock_environment, set_clock_offset
 from harness.conditions import map_concurrently, repeat_in_background, require_setup, wait_until
 from harness.connections import open_connection
-from harness.draws import get_log_path, list_log_entries, wait_for_stored_round
-from harness.processes import REPOSITORY, is_running, run_process, run_tool, send_signal
-from harness.records import HAND, build_bet, build_draw, compute_shuffle
+from harness.draws import assert_timely_draw, get_log_path, list_log_entries, wait_for_stored_round
+from harness.processes import BINARY, REPOSITORY, is_running, run_process, run_tool, send_signal
+from harness.records import HAND, build_draw, compute_shuffle
 
 
 def get_due_time(chain_info, round_number):
@@ -367,31 +367,15 @@ def test_format_1_draw_on_public_round_is_not_late(format_1_network):
     assert_known_draw_is_late(format_1_network, 1000)
 
 
-def test_format_1_draw_on_public_round_is_refused_during_outage(format_1_network):
-    network, query = format_1_network, "?allow_late=true"
-    network.inject_fault("beacon_stall")
-    saved_draw = build_draw("saved", network.get_status()["next_draw_round"] + 1)
-    receipt = network.save_records([saved_draw], "saved")
+def test_format_1_draw_on_public_round_is_saved_as_late_during_outage(format_1_network):
+    fault_id = format_1_network.inject_fault("beacon_stall")
+    response = format_1_network.write_records([build_draw("known", 1000)], query="?allow_late=true")
+    format_1_network.end_fault(fault_id)
 
-    assert network.write_records([build_draw("known", 1000)], query=query, timeout_s=30).status == 503
-    assert network.write_records([saved_draw], "saved", query=query) == (200, receipt)
-    assert network.write_records().status == 200
+    assert_late_draw(format_1_network, response)
 
 
-def test_format_1_waiting_draws_refuse_other_writes(format_1_network):
-    network, bets = format_1_network, [build_bet("x" * 50_000)] * 70
-    network.inject_fault("beacon_stall")
-    with ThreadPoolExecutor(40) as executor:
-        for index in range(40):
-            executor.submit(network.write_records, [*bets, build_draw(f"draw-{index}", 900)], query="?allow_late=true")
-            time.sleep(0.15)
-        assert network.write_records(bets).status == 200
-
-
-@pytest.mark.parametrize(
-    "fields", [("late", "late_unproven"), pytest.param(("late",), marks=pytest.mark.open_bug("passes as timely"))]
-)
-def test_format_1_delayed_draw_is_not_late(format_1_network, fields):
+def test_format_1_delayed_draw_is_not_late(format_1_network):
     """The leader has the draw before its round is public, and can commit it only afterwards."""
     network = format_1_network
     status = network.get_status()
@@ -403,19 +387,30 @@ def test_format_1_delayed_draw_is_not_late(format_1_network, fields):
     require_setup(wait_until(lambda: network.get_status()["record_count"] > position, 60), "the draw is not saved")
 
     draw = network.get_draw(position, wait_s=30)
-    assert any(map(draw.get, fields)), "a draw on a known value passes as timely"
+    assert draw["late"], "a draw on a known value passes as timely"
 
 
-def test_format_1_states_that_timely_draws_are_unproven(format_1_network):
-    network = format_1_network
+def test_format_1_states_that_only_the_draws_of_earlier_releases_are_unproven(format_1_network, tmp_path):
+    """The fixture has three draws, and the first is at position 3."""
+    network, export_path = format_1_network, tmp_path / "export.jsonl"
     late_position = network.save_records([build_draw("known", 1000)], query="?allow_late=true")["first_position"]
-    positions = [late_position, network.save_records([build_draw("a", 1 << 40)])["first_position"]]
+    receipt = network.save_records([build_draw("timely", network.get_status()["next_draw_round"] + 5)])
+    assert_timely_draw(network, receipt)
     for role in "gateways", "validators":
-        draws = [network.get_draw(position, wait_s=1, role=role) for position in positions]
-        assert [(draw["late"], draw.get("late_unproven")) for draw in draws] == [(True, None), (False, True)]
+        draws = [
+            network.get_draw(position, 30, role=role) for position in [3, late_position, receipt["first_position"]]
+        ]
+        flags = [(draw["late"], draw.get("late_unproven")) for draw in draws]
+        assert flags == [(False, True), (True, None), (False, None)]
 
-    totals = json.loads(network.require_command("audit", "--json"))["draws"]
-    assert totals["late_unproven_count"] == totals["count"] - totals["late_count"] > 0
+    network.require_command("export", export_path)
+    assert json.loads(export_path.read_text().partition("\n")[0])["format_version"] == 102
+    for report in (
+        network.require_command("audit", "--json"),
+        run_process(BINARY, "audit", "--json", export_path).stdout,
+    ):
+        totals = json.loads(report)["draws"]
+        assert (totals["count"], totals["late_count"], totals["late_unproven_count"]) == (5, 1, 3)
     assert "format version 1 cannot prove" in network.require_command("audit")
 
 

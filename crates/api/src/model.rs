@@ -142,7 +142,7 @@ pub struct Draw {
     pub beacon_height: Option<Height>,
     /// The round's value may have been public before the draw was saved. It is final once the draw is ready.
     pub late: bool,
-    /// Present only if true: `late` is false, but the network has format version 1, whose chain cannot prove that.
+    /// Present only if true: `late` is false, but nothing proves that. Release 0.5.0 or earlier saved the draw, in a network of format version 1.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub late_unproven: bool,
     /// A test chose the outcome, which is possible only if genesis has `allow_forced_draws`.

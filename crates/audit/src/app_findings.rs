@@ -46,7 +46,7 @@ pub fn inspect_draw(
         text,
         ready_height: (chain.get_ledger().get_round(round))
             .map(|committed| Height(committed.height.0 + u64::from(parameters.beacon_lag))),
-        // Format version 1 has no writer's clock, so none of its draws is known to be overdue.
+        // The draws of a header without a clock are not known to be overdue.
         due_round: chain.get_ledger().get_policy().get_stated_round(batch.header.clock.unwrap_or_default()),
     });
 }

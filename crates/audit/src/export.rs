@@ -16,6 +16,8 @@ use wildgate_types::{
 
 /// The `format_version` of an export that starts at a checkpoint. Any other has that of its genesis, which stays far below.
 pub const CHECKPOINT_EXPORT_VERSION: u32 = 101;
+/// That of an export without a checkpoint whose genesis has version 1, and whose headers have begun to state clocks.
+pub const UPGRADED_EXPORT_VERSION: u32 = 102;
 /// The same without a `CheckpointSignature`, as release 0.5.0 wrote it.
 pub const UNSIGNED_CHECKPOINT_EXPORT_VERSION: u32 = 100;
 

@@ -11,8 +11,8 @@ use wildgate_types::{Block, Digest, FormatVersion, GENESIS_FORMAT_VERSION, Heigh
 
 use crate::chain::{ChainCounts, VerifiedChain, verify_genesis};
 use crate::export::{
-    CHECKPOINT_EXPORT_VERSION, ChainLine, LineReader, UNSIGNED_CHECKPOINT_EXPORT_VERSION, convert_to_json,
-    parse_canonical_line,
+    CHECKPOINT_EXPORT_VERSION, ChainLine, LineReader, UNSIGNED_CHECKPOINT_EXPORT_VERSION,
+    UPGRADED_EXPORT_VERSION, convert_to_json, parse_canonical_line,
 };
 use crate::export_checkpoint::{get_auditor, verify_checkpoint};
 use crate::export_records::verify_records;
@@ -41,6 +41,8 @@ pub fn audit_export(input: impl BufRead, expected_network_id: Option<Digest>) ->
         let (version, network_id, genesis) = match parse_canonical_line(&header) {
             Ok(ChainLine::Header { format_version, network_id, genesis })
                 if format_version == genesis.format_version
+                    || (format_version == UPGRADED_EXPORT_VERSION
+                        && genesis.format_version == FormatVersion::V1 as u32)
                     || CHECKPOINT_VERSIONS.contains(&format_version) =>
             {
                 (format_version, network_id, genesis.into_owned())
@@ -137,8 +139,9 @@ fn read_header(reader: &mut LineReader<impl BufRead>) -> anyhow::Result<Vec<u8>>
     let VersionLine::Header { format_version } =
         serde_json::from_slice(line).context("the first line is not the header of a Wildgate export")?;
     ensure!(
-        FormatVersion::from_repr(format_version).is_some() || CHECKPOINT_VERSIONS.contains(&format_version),
-        "the export's format_version is {format_version}; this release reads versions 1 to {GENESIS_FORMAT_VERSION}, {UNSIGNED_CHECKPOINT_EXPORT_VERSION} and {CHECKPOINT_EXPORT_VERSION}"
+        FormatVersion::from_repr(format_version).is_some()
+            || (UNSIGNED_CHECKPOINT_EXPORT_VERSION..=UPGRADED_EXPORT_VERSION).contains(&format_version),
+        "the export's format_version is {format_version}; this release reads versions 1 to {GENESIS_FORMAT_VERSION} and {UNSIGNED_CHECKPOINT_EXPORT_VERSION} to {UPGRADED_EXPORT_VERSION}"
     );
     Ok(line.to_vec())
 }

@@ -60,7 +60,7 @@ pub fn verify_records(
         for (chunk, result) in window.iter().zip(results) {
             let (results, draws) = result?;
             for (draw, text) in draws {
-                batch_totals.add_draw(&draw);
+                batch_totals.add_draw(&draw, chain.get_ledger());
                 inspect_draw(inspector, chain, &chunk.batch, draw.position, text.as_bytes(), draw.round);
             }
             batch_results.append_results(results);

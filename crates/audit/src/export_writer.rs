@@ -8,11 +8,14 @@ use anyhow::Context;
 use rayon::prelude::*;
 use wildgate_control::DataDir;
 use wildgate_payload::DecodedBatch;
-use wildgate_types::Committee;
 use wildgate_types::merkle::hash_leaf;
+use wildgate_types::{Block, Committee, FormatVersion};
 
 use crate::chain::VerifiedChain;
-use crate::export::{CHECKPOINT_EXPORT_VERSION, ChainLine, RecordLine, RecordTag, append_line, get_checksum};
+use crate::export::{
+    CHECKPOINT_EXPORT_VERSION, ChainLine, RecordLine, RecordTag, UPGRADED_EXPORT_VERSION, append_line,
+    get_checksum,
+};
 use crate::export_checkpoint::build_checkpoint_lines;
 use crate::records::{CHUNK_BYTES, LocatedBatch, WINDOW_CHUNK_COUNT};
 use crate::report::AuditError;
@@ -45,13 +48,20 @@ impl ExportWriter<'_> {
         committee: &Committee,
         data_dir: &DataDir,
         checkpoint: Option<&[u8]>,
+        mut blocks: impl Iterator<Item = Block>,
     ) -> Result<(), AuditError> {
         if self.0.is_none() {
             return Ok(());
         }
         let genesis = committee.get_genesis();
+        let has_clock = |block: Block| block.list_headers().any(|header| header.clock.is_some());
+        let format_version = match (checkpoint, committee.get_format_version()) {
+            (Some(_), _) => CHECKPOINT_EXPORT_VERSION,
+            (None, FormatVersion::V1) if blocks.any(has_clock) => UPGRADED_EXPORT_VERSION,
+            (None, _) => genesis.format_version,
+        };
         let mut lines = vec![ChainLine::Header {
-            format_version: checkpoint.map_or(genesis.format_version, |_| CHECKPOINT_EXPORT_VERSION),
+            format_version,
             network_id: committee.get_network_id(),
             genesis: Cow::Borrowed(genesis),
         }];

@@ -153,7 +153,8 @@ fn audit_directory(
                 .notes
                 .push(format!("heights 1 to {audited_height} were audited before `retain` removed them"));
         }
-        output.write_header(&committee, &data_dir, prefix.checkpoint.as_deref())?;
+        let blocks = (1..).map_while(|height| logs.read_block(Height(height)));
+        output.write_header(&committee, &data_dir, prefix.checkpoint.as_deref(), blocks)?;
         let chain = verify_chain(&committee, logs.as_ref(), &prefix, logs.get_proof().as_ref(), &mut output)?;
         chain.add_to_report(report, Some(&hostile));
         report.set_verdict(Promise::Agreement, Verdict::Passed, compare_heads(&chain, logs.get_heads())?);

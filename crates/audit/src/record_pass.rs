@@ -70,7 +70,7 @@ impl<'a> RecordPass<'a> {
         if draw.outcome.is_none() && self.treatment == PendingDraws::Kept {
             return self.pending_draws.push(kept.clone());
         }
-        totals.add_draw(&draw);
+        totals.add_draw(&draw, self.chain.get_ledger());
         self.append_totals(kept.height, totals);
     }
 
@@ -130,7 +130,7 @@ fn total_batch(
                 let record = String::from_utf8_lossy(record).into_owned();
                 pending_draws.push(KeptDraw { position: draw.position, height: batch.height, record });
             } else {
-                totals.add_draw(&draw);
+                totals.add_draw(&draw, chain.get_ledger());
             }
         }
     }

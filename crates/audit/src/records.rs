@@ -2,6 +2,7 @@
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use wildgate_beacon::BeaconLedger;
 use wildgate_payload::RequestSpan;
 use wildgate_types::counts::{format_batch_count, format_count};
 use wildgate_types::{BatchHeader, Block, Digest, FormatVersion, Height, Position, encode_value, hash_parts};
@@ -72,6 +73,9 @@ pub struct RecordTotals {
     batch_count: u64,
     undecodable_batch_count: u64,
     pub draws: DrawTotals,
+    /// The draws that are neither `late` nor `late_unproven`. Release 0.5.0 did not count them.
+    #[serde(default)]
+    proven_draw_count: u64,
     #[serde(skip)]
     pub key_uses: Vec<KeyUse>,
 }
@@ -101,7 +105,8 @@ impl RecordTotals {
         self.undecodable_batch_count += u64::from(is_undecodable);
     }
 
-    pub fn add_draw(&mut self, draw: &ExportedDraw) {
+    pub fn add_draw(&mut self, draw: &ExportedDraw, ledger: &BeaconLedger) {
+        self.proven_draw_count += u64::from(!draw.late && !ledger.lacks_clock(draw.position));
         self.draws.count += 1;
         self.draws.pending_count += u64::from(draw.outcome.is_none());
         self.draws.forced_count += u64::from(draw.forced == Some(true));
@@ -124,6 +129,7 @@ impl RecordTotals {
         self.record_count += batch.record_count;
         self.batch_count += batch.batch_count;
         self.undecodable_batch_count += batch.undecodable_batch_count;
+        self.proven_draw_count += batch.proven_draw_count;
         self.key_uses.extend(batch.key_uses);
         self.draws.append_totals(&batch.draws);
     }
@@ -149,10 +155,14 @@ impl RecordTotals {
         report.set_verdict(Promise::Integrity, Verdict::Passed, detail);
         let DrawTotals { count, pending_count, late_count, forced_count, .. } = self.draws;
         let forced = if forced_count > 0 { format!(", {forced_count} forced") } else { String::new() };
-        let unproven_count = if format_version == FormatVersion::V1 { count - late_count } else { 0 };
+        let unproven_count = if format_version == FormatVersion::V1 {
+            count.saturating_sub(late_count).saturating_sub(self.proven_draw_count)
+        } else {
+            0
+        };
         report.draws.late_unproven_count = unproven_count;
         let unproven = if unproven_count > 0 {
-            format!("; format version 1 cannot prove the `late` flag of the other {unproven_count}")
+            format!("; format version 1 cannot prove the `late` flag of {unproven_count}")
         } else {
             String::new()
         };

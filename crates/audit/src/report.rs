@@ -45,7 +45,7 @@ pub struct DrawTotals {
     pub count: u64,
     pub pending_count: u64,
     pub late_count: u64,
-    /// The other draws if the network has format version 1, whose chain cannot prove that a draw is not late.
+    /// The draws with `late_unproven`.
     #[serde(default)]
     pub late_unproven_count: u64,
     /// The draws whose outcome a test chose.

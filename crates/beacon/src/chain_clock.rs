@@ -13,7 +13,7 @@ const IDLE_HEIGHT_COUNT: u64 = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ChainClock {
     policy: RoundPolicy,
-    /// On demand the highest closed round, and 0 in format version 1.
+    /// On demand the highest closed round. It is 0 until a header has a clock.
     round: Round,
     /// The height at which `round` last changed.
     change_height: Height,
@@ -38,6 +38,11 @@ impl ChainClock {
 
     pub fn get_round(&self) -> Round {
         self.round
+    }
+
+    /// Whether a header has stated a time.
+    pub(crate) fn has_reading(&self) -> bool {
+        self.reading_height.is_some()
     }
 
     pub fn append_block(&mut self, block: &Block) {

@@ -10,8 +10,8 @@ pub struct HeaderClock {
     policy: RoundPolicy,
     /// The time after a round's due time in which a producer with a lower index can advance the chain's clock.
     stagger_ms: u64,
-    /// That of the last header; `None` in format version 1, whose headers have no clock.
-    last_round: Option<Round>,
+    /// That of the last header.
+    last_round: Round,
 }
 
 impl HeaderClock {
@@ -22,7 +22,7 @@ impl HeaderClock {
         Self {
             policy: RoundPolicy::new(committee),
             stagger_ms: squared_stagger_ms.isqrt(),
-            last_round: ProducerClock::create_initial(committee).map(|clock| clock.round),
+            last_round: Round(0),
         }
     }
 
@@ -33,28 +33,28 @@ impl HeaderClock {
         ledger: &BeaconLedger,
         unix_ms: u64,
         releasable_round: Round,
-    ) -> Option<ProducerClock> {
-        let round = self.last_round?.max(ledger.get_due_round(unix_ms)).max(releasable_round);
-        self.last_round = Some(round);
-        Some(ProducerClock { round, verified_height: ledger.get_height() })
+    ) -> ProducerClock {
+        self.last_round = self.last_round.max(ledger.get_due_round(unix_ms)).max(releasable_round);
+        ProducerClock { round: self.last_round, verified_height: ledger.get_height() }
     }
 
     /// Lets the next header state `max_round`, although an earlier one may have stated a higher round.
     pub fn limit_round(&mut self, max_round: Round) {
-        self.last_round = self.last_round.map(|round| round.min(max_round));
+        self.last_round = self.last_round.min(max_round);
     }
 
     /// Whether no header closes `releasable_round` yet.
     pub fn is_closure_needed(&self, ledger: &BeaconLedger, releasable_round: Round) -> bool {
-        self.last_round.is_some_and(|round| releasable_round > round.max(ledger.get_clock_round()))
+        releasable_round > self.last_round.max(ledger.get_clock_round())
     }
 
     /// The time until the chain's clock needs a header of this producer; `None` if it does not follow the time.
     pub fn compute_header_delay(&self, ledger: &BeaconLedger, unix_ms: u64) -> Option<Duration> {
-        let (parameters, last_round) = (self.policy.get_time_parameters()?, self.last_round?);
+        let parameters = self.policy.get_time_parameters()?;
         let (current_round, chain_round) = (get_current_round(parameters, unix_ms), ledger.get_clock_round());
         let is_stated = (current_round..=self.policy.get_margin_round(unix_ms)?).contains(&chain_round);
-        let round = last_round.get_next().max(if is_stated { chain_round.get_next() } else { current_round });
+        let round =
+            self.last_round.get_next().max(if is_stated { chain_round.get_next() } else { current_round });
         let time_ms = get_due_time_ms(parameters, round).saturating_add(self.stagger_ms);
         Some(Duration::from_millis(time_ms.saturating_sub(unix_ms)))
     }

@@ -167,13 +167,23 @@ impl BeaconLedger {
             }
         }
         self.append_draws(block);
-        let shown = match self.format_version {
-            FormatVersion::V1 => self.select_round_by_leader_time(block),
-            FormatVersion::V2 => self.select_round_by_producer_clocks(block),
+        let followed_leader_time = self.follows_leader_time();
+        self.clock.append_block(block);
+        let shown = if self.follows_leader_time() {
+            self.select_round_by_leader_time(block)
+        } else {
+            // A leader's time may have selected a round far ahead of the producers' clocks.
+            self.candidate.take_if(|_| followed_leader_time);
+            self.select_round_by_producer_clocks()
         };
         if std::mem::replace(&mut self.shown_round, shown) != shown {
             self.transitions.insert_value(self.height, shown);
         }
+    }
+
+    /// In format version 1, the first header with a clock activates the rules of version 2.
+    fn follows_leader_time(&self) -> bool {
+        self.format_version == FormatVersion::V1 && !self.clock.has_reading()
     }
 
     /// Must precede the update of `clock`.
@@ -187,8 +197,8 @@ impl BeaconLedger {
             if header.draw_count == 0 || header.record_count == 0 {
                 continue;
             }
-            match header.clock.and_then(|clock| self.policy.get_stated_round(clock)) {
-                Some(round) => {
+            match header.clock.map(|clock| self.policy.get_stated_round(clock)) {
+                Some(Some(round)) => {
                     let batch = UncoveredBatch {
                         first_position: position,
                         height: self.height,
@@ -197,14 +207,14 @@ impl BeaconLedger {
                     };
                     self.cutoffs.push_uncovered_batch(header.producer, batch)
                 }
-                // On demand, only a round that an earlier block closed can be public. Version 1 has clock 0.
-                None => self.cutoffs.push_covered_batch(position, self.clock.get_round()),
+                // On demand, only a round that an earlier block closed can be public.
+                Some(None) => self.cutoffs.push_covered_batch(position, self.clock.get_round()),
+                None => self.cutoffs.push_covered_batch(position, Round(0)),
             }
         }
     }
 
-    fn select_round_by_producer_clocks(&mut self, block: &Block) -> Option<Round> {
-        self.clock.append_block(block);
+    fn select_round_by_producer_clocks(&mut self) -> Option<Round> {
         let clock_round = self.clock.get_round();
         self.candidate = self.candidate.max(self.get_latest_round(clock_round).map(|latest| latest.round));
         self.candidate.filter(|round| round.0.abs_diff(clock_round.0) <= MAX_AGE_PERIOD_COUNT)
@@ -236,7 +246,7 @@ impl BeaconLedger {
         self.height.0 - entry_height.0 < self.parameters.beacon_lag.into()
     }
 
-    /// The chain's clock: on demand the highest closed round, and 0 in format version 1.
+    /// The chain's clock: on demand the highest closed round. It is 0 until a header has a clock.
     pub fn get_clock_round(&self) -> Round {
         self.clock.get_round()
     }
@@ -253,7 +263,7 @@ impl BeaconLedger {
     /// at least the candidate, which two operators and a producer have all seen fall due.
     pub fn get_due_round(&self, unix_ms: u64) -> Round {
         let Some(clock_round) = self.policy.get_clock_round(unix_ms) else { return self.clock.get_round() };
-        let proven_round = self.candidate.filter(|_| self.format_version >= FormatVersion::V2);
+        let proven_round = self.candidate.filter(|_| !self.follows_leader_time());
         clock_round.max(proven_round.unwrap_or_default())
     }
 
@@ -332,9 +342,14 @@ impl BeaconLedger {
             value: cutoff.and(self.get_published_round(round)).map(CommittedRound::compute_value),
             beacon_height,
             is_late,
-            is_late_unproven: !is_late && self.format_version == FormatVersion::V1,
+            is_late_unproven: !is_late && self.lacks_clock(position),
             forced_outcome: self.forced.by_position.get(&position).cloned(),
         }
+    }
+
+    /// Whether the header of the draw at `position` has no clock, and so the cutoff 0.
+    pub fn lacks_clock(&self, position: Position) -> bool {
+        self.format_version == FormatVersion::V1 && self.cutoffs.get_cutoff(position) == Some(Round(0))
     }
 
     /// Whether a draw of any producer waits for a header that covers it.
@@ -383,7 +398,7 @@ pub struct DrawState {
     pub beacon_height: Option<Height>,
     /// The value may have been public before the draw was saved. It is final once the draw is ready.
     pub is_late: bool,
-    /// `is_late` is false in format version 1, whose chain has no cutoffs and so cannot prove that.
+    /// `is_late` is false, but the draw's header has no clock, so no cutoff proves that.
     pub is_late_unproven: bool,
     /// What a test has forced, whether or not the draw permits it.
     pub forced_outcome: Option<Vec<i64>>,

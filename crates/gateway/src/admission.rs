@@ -1,8 +1,7 @@
 //! Turns a request body into a queued write, or into the receipt of the earlier write with its key.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::http::StatusCode;
 use futures::FutureExt;
@@ -13,7 +12,7 @@ use wildgate_client::{Client, LeaseState, RoundHold, WriteError};
 use wildgate_node::get_unix_time_ms;
 use wildgate_payload::{Record, RecordError, Request, parse_request_body};
 use wildgate_server::ChainIndex;
-use wildgate_types::{FormatVersion, ProducerId, Round};
+use wildgate_types::{ProducerId, Round};
 
 use crate::attempt_age::AttemptAge;
 use crate::identity::{RequestIdentity, ShortHash};
@@ -24,11 +23,7 @@ use crate::write_table::{
     Admission, KeyState, NewWrite, Refusal, WriteTable, convert_write_error, create_overload,
 };
 
-/// The longest wait of a draw for the entry of its round, in format version 1.
-const ENTRY_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_DEFERRED_ROUND_COUNT: usize = 1 << 10;
-/// The bodies that wait for entries, in total. They keep their share of the limit on all bodies, and must leave most of it.
-pub(crate) const MAX_WAITING_BODY_BYTES: usize = crate::write_route::MAX_BUFFERED_BODY_BYTES / 4;
 
 /// A valid attempt that is not queued yet. It may outlive its connection.
 #[derive(Clone)]
@@ -106,8 +101,6 @@ pub(crate) struct WriteAdmitter {
     pub shedder: LoadShedder,
     /// The rounds of the latest draws that a fault has refused or held.
     pub deferred_rounds: Mutex<VecDeque<Round>>,
-    /// Has `MAX_WAITING_BODY_BYTES` permits.
-    pub waiting_body_budget: tokio::sync::Semaphore,
 }
 
 impl WriteAdmitter {
@@ -211,33 +204,6 @@ impl WriteAdmitter {
         Ok(())
     }
 
-    /// The due rounds whose entries must precede `write`. Format version 1 has no cutoffs, so only an earlier entry
-    /// makes a draw late.
-    fn list_missing_rounds(&self, write: &ParsedWrite) -> BTreeSet<Round> {
-        if !write.allow_late || self.chain_index.get_committee().get_format_version() != FormatVersion::V1 {
-            return BTreeSet::new();
-        }
-        self.chain_index.read_ledger(|ledger| {
-            let due_round = ledger.get_policy().get_margin_round(get_unix_time_ms());
-            let rounds = write.request.records.iter().filter_map(Record::get_draw_round);
-            rounds.filter(|&round| Some(round) <= due_round && !ledger.contains_round(round)).collect()
-        })
-    }
-
-    /// Requests the entries without which `admit_write` refuses `write`, and waits for at most `ENTRY_TIMEOUT`
-    /// if `waiting_body_budget` has `body_bytes` left.
-    pub async fn commit_missing_rounds(&self, write: &ParsedWrite, body_bytes: usize) {
-        let rounds = self.list_missing_rounds(write);
-        if rounds.is_empty() || self.is_retry(write.get_key_hash()).unwrap_or(true) {
-            return;
-        }
-        for round in rounds {
-            self.client.request_round(round).await;
-        }
-        let Ok(_permit) = self.waiting_body_budget.try_acquire_many(body_bytes as u32) else { return };
-        self.chain_index.wait_until(|| self.list_missing_rounds(write).is_empty(), ENTRY_TIMEOUT).await;
-    }
-
     /// A write for which this fails is never saved. `queue_signal` is for `Admission::wait_until_queued`.
     pub fn admit_write(
         self: &Arc<Self>,
@@ -252,43 +218,41 @@ impl WriteAdmitter {
 
     /// `admit_write` without forwarding. It decides every write, whichever gateway the app has called.
     pub fn admit_local_write(&self, write: ParsedWrite) -> Result<Admission, Problem> {
-        let missing_round = self.list_missing_rounds(&write).pop_first();
         let ParsedWrite { request, identity, allow_late, origin, age, refusal, .. } = write;
         let mut draw_rounds: Vec<_> = request.records.iter().filter_map(Record::get_draw_round).collect();
         draw_rounds.dedup();
         let (mut unqueued, has_draw) = (Some(request), !draw_rounds.is_empty());
         let (needs_lease, mut lookup_generation) = (identity.is_some() || has_draw, None);
-        let admission = self.table.admit_write(NewWrite { identity, draw_rounds, origin }, |lease_generation, expired_keys| {
-            // Under the table's lock, which the indexer takes between making the gateway unready and ready.
-            self.chain_index.read_readiness().check_ready()?;
-            if let Some(identity) = identity {
-                lookup_generation =
-                    Some(lease_generation.ok_or_else(|| convert_write_error(WriteError::LeaseNotHeld))?);
-                let retry_window_s = self.chain_index.read_retained().retention.retry_window_s;
-                expired_keys.check_key(identity.key_hash, age, retry_window_s)?;
-            }
-            if let Some(problem) = refusal {
-                return Err(*problem);
-            }
-            self.chain_index.read_retained().check_space()?;
-            if let Some(round) = missing_round {
-                return Err(Problem::create_unavailable(format!(
-                    "field `draw.round` is {round}, which is due but not committed yet; a network of format \
-                     version 1 cannot flag the draw as late until then"
-                )));
-            }
-            let request = unqueued.take().expect("the table enqueues a write at most once");
-            if has_draw {
-                self.check_deferred_draws(&request, allow_late).map_err(convert_write_error)?;
-            }
-            let byte_count = request.count_bytes();
-            let result = match lease_generation {
-                _ if !needs_lease => self.client.enqueue_write(request, allow_late),
-                Some(generation) => self.client.enqueue_leased_write(request, allow_late, generation),
-                None => Err(WriteError::LeaseNotHeld),
-            };
-            result.inspect(|receipt| self.shedder.record_admission(byte_count, receipt)).map_err(convert_write_error)
-        });
+        let admission = self.table.admit_write(
+            NewWrite { identity, draw_rounds, origin },
+            |lease_generation, expired_keys| {
+                // Under the table's lock, which the indexer takes between making the gateway unready and ready.
+                self.chain_index.read_readiness().check_ready()?;
+                if let Some(identity) = identity {
+                    lookup_generation =
+                        Some(lease_generation.ok_or_else(|| convert_write_error(WriteError::LeaseNotHeld))?);
+                    let retry_window_s = self.chain_index.read_retained().retention.retry_window_s;
+                    expired_keys.check_key(identity.key_hash, age, retry_window_s)?;
+                }
+                if let Some(problem) = refusal {
+                    return Err(*problem);
+                }
+                self.chain_index.read_retained().check_space()?;
+                let request = unqueued.take().expect("the table enqueues a write at most once");
+                if has_draw {
+                    self.check_deferred_draws(&request, allow_late).map_err(convert_write_error)?;
+                }
+                let byte_count = request.count_bytes();
+                let result = match lease_generation {
+                    _ if !needs_lease => self.client.enqueue_write(request, allow_late),
+                    Some(generation) => self.client.enqueue_leased_write(request, allow_late, generation),
+                    None => Err(WriteError::LeaseNotHeld),
+                };
+                result
+                    .inspect(|receipt| self.shedder.record_admission(byte_count, receipt))
+                    .map_err(convert_write_error)
+            },
+        );
         admission.or_else(|refusal| match (refusal, lookup_generation.filter(|_| self.router.is_some())) {
             (Refusal::Other(problem), Some(generation))
                 if matches!(problem.status, 400 | 413 | 422)

@@ -266,7 +266,6 @@ fn start_gateway(
         chain_index: chain_index.clone(),
         shedder: LoadShedder::new(),
         deferred_rounds: Default::default(),
-        waiting_body_budget: tokio::sync::Semaphore::new(admission::MAX_WAITING_BODY_BYTES),
     });
     Ok(Gateway {
         producer,

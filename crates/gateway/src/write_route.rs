@@ -167,9 +167,6 @@ async fn admit_write(
         let lookup = router.look_up_key(&gateway.writes, identity, start_time + RECEIPT_TIMEOUT);
         received.write.holder_key_state = Box::pin(lookup).await;
     }
-    if received.write.allow_late {
-        Box::pin(gateway.writes.commit_missing_rounds(&received.write, received.body.len())).await;
-    }
     let (faults, key_hash) = (&gateway.request_faults, received.write.get_key_hash());
     if !faults.has_write_fault() {
         return Ok(Acceptance::Admitted(gateway.writes.admit_write(received.write, None)?, None));

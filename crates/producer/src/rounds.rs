@@ -237,7 +237,7 @@ impl BeaconSubmitter {
         header: &mut BatchHeader,
     ) {
         header.beacon_entries = self.entries.take_ready_entries();
-        header.clock = self.clock.read_clock(ledger, now.unix_ms, releasable_round);
+        header.clock = Some(self.clock.read_clock(ledger, now.unix_ms, releasable_round));
         header.notice = self.take_notice(ledger, header);
     }
 

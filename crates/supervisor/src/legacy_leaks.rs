@@ -12,7 +12,7 @@ use wildgate_directory::role::Role;
 use wildgate_node::get_unix_time_ms;
 use wildgate_payload::DecodedBatch;
 use wildgate_storage::LogReader;
-use wildgate_types::{BlockData, Committee, FormatVersion, Height, History, Round};
+use wildgate_types::{BlockData, Committee, Height, History, Round};
 
 fn list_draw_rounds(log: &LogReader, height: Height) -> Option<Vec<Round>> {
     let block = log.read_block(height)?;
@@ -32,7 +32,7 @@ pub(crate) fn import_leaked_rounds(data_dir: &DataDir, settings: &Settings) -> R
     }
     let committee = Committee::new(data_dir.read_genesis()?)?;
     let due_round = RoundPolicy::new(&committee).get_clock_round(get_unix_time_ms());
-    let Some(due_round) = due_round.filter(|_| committee.get_format_version() != FormatVersion::V1) else {
+    let Some(due_round) = due_round else {
         return Ok(());
     };
     let list_directories = |role| {

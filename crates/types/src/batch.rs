@@ -52,13 +52,6 @@ pub struct ProducerClock {
     pub verified_height: Height,
 }
 
-impl ProducerClock {
-    /// The lowest clock, or `None` if the network's headers have none.
-    pub fn create_initial(committee: &Committee) -> Option<Self> {
-        (committee.get_format_version() >= FormatVersion::V2).then(Self::default)
-    }
-}
-
 /// An outcome that a test has chosen for the next draw on `key`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -92,7 +85,7 @@ pub struct BatchHeader {
     pub shards_root: Digest,
     /// Rounds that the producer submits. An entry whose round is already in the chain has no effect.
     pub beacon_entries: Vec<BeaconEntry>,
-    /// Present from format version 2.
+    /// Absent only in format version 1, from a producer of release 0.5.0 or earlier.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clock: Option<ProducerClock>,
     /// Empty unless genesis allows forced draws.
@@ -168,7 +161,8 @@ impl BatchHeader {
         {
             return Err(BatchError::Limit { producer, number });
         }
-        let has_expected_fields = self.clock.is_some() == ProducerClock::create_initial(committee).is_some()
+        let has_expected_fields = (self.clock.is_some()
+            || committee.get_format_version() == FormatVersion::V1)
             && (self.notice.is_none() || self.clock.is_some())
             && (self.forced_outcomes.is_empty() || committee.get_parameters().allow_forced_draws);
         has_expected_fields.then_some(()).ok_or(BatchError::Fields { producer, number })

@@ -13,12 +13,9 @@ fn create_committee() -> Committee {
 }
 
 /// The signature is invalid, so only a MAC can make the batch pass.
-fn create_unsigned_batch(committee: &Committee) -> SignedBatchHeader {
-    let header = BatchHeader {
-        producer: WRITER,
-        clock: ProducerClock::create_initial(committee),
-        ..Default::default()
-    };
+fn create_unsigned_batch() -> SignedBatchHeader {
+    let header =
+        BatchHeader { producer: WRITER, clock: Some(ProducerClock::default()), ..Default::default() };
     SignedBatchHeader { header, signature: ByteArray([1; 64]) }
 }
 
@@ -40,7 +37,7 @@ fn verify_batch(
 #[test]
 fn mac_binds_the_writer_the_validator_the_header_and_the_signature() {
     let committee = create_committee();
-    let batch = create_unsigned_batch(&committee);
+    let batch = create_unsigned_batch();
     let mac = compute_mac(&committee, WRITER, &batch);
     assert_eq!(verify_batch(&committee, 2, &batch, mac), Ok(()));
 
@@ -61,7 +58,7 @@ fn mac_binds_the_writer_the_validator_the_header_and_the_signature() {
 #[test]
 fn valid_signature_needs_no_mac() {
     let committee = create_committee();
-    let mut batch = create_unsigned_batch(&committee);
+    let mut batch = create_unsigned_batch();
     let signer = Ed25519Signer::new(&NodeKeys::derive_from_seed(1, Peer::Producer(WRITER)).ed25519);
     batch.signature = signer.sign_digest(&batch.header.compute_hash(&committee));
     assert_eq!(verify_batch(&committee, 2, &batch, ByteArray([7; 16])), Ok(()));
@@ -70,7 +67,7 @@ fn valid_signature_needs_no_mac() {
 #[test]
 fn mac_does_not_lift_the_limits() {
     let committee = create_committee();
-    let mut batch = create_unsigned_batch(&committee);
+    let mut batch = create_unsigned_batch();
     batch.header.record_count = u32::MAX;
     let result = verify_batch(&committee, 2, &batch, compute_mac(&committee, WRITER, &batch));
     assert!(matches!(result, Err(BatchError::Limit { .. })));

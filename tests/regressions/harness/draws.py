@@ -14,7 +14,7 @@ def assert_late_draw(network, receipt):
 
 
 def assert_timely_draw(network, receipt):
-    draw = network.get_draw(receipt["first_position"], wait_s=60)
+    draw = network.get_draw(receipt["first_position"], wait_s=45)
     require_setup(draw["status"] == "ready", f"the draw is {draw}")
     assert not draw["late"], "a timely draw is late"
 

@@ -34,7 +34,7 @@ fn forge_batch(context: &AttackContext<'_>) -> Batch {
         .expect("one small record is within the limits");
     let cursor = context.replica.get_chain().get_cursor(ProducerId(0));
     let mut header = sealed.build_header(ProducerId(0), cursor.get_fence_number(), cursor.last_hash);
-    header.clock = ProducerClock::create_initial(context.get_committee());
+    header.clock = Some(ProducerClock::default());
     let signed_header = SignedBatchHeader { header, signature: Default::default() };
     Batch { signed_header, shards: sealed.shards, writer_macs: Vec::new() }
 }

@@ -1,14 +1,15 @@
-//! The state at each height in format version 1, which follows the leaders' time.
+//! The state at each height in format version 1, which follows the leaders' time until a header has a clock.
 
 use std::collections::BTreeSet;
 
 use proptest::prelude::*;
 use wildgate_beacon::{BeaconLedger, BeaconValue};
-use wildgate_types::{Block, Height, OperatorIndex, Round};
+use wildgate_types::*;
 
 use crate::fixture::{
     build_block, build_proptest_config, compute_value, create_ledger, get_parameters, get_time_ms,
 };
+use crate::ledger::{build_draw_header, build_header};
 
 const LAG: usize = 4;
 const MAX_AGE_MS: u64 = 6_000;
@@ -72,12 +73,38 @@ fn a_far_future_round_does_not_hide_the_next_value() {
     assert_eq!(build_ledger(&blocks).get_latest_round(Round(9)).unwrap().round, Round(7));
 }
 
-/// An open bug: see `journal/bugs/format-1-draw-on-public-round-is-not-late.md`.
 #[test]
-#[should_panic(expected = "the leader's time has changed the state")]
-fn a_leader_cannot_make_a_healthy_beacon_show_as_missing() {
-    let blocks = [(get_time_ms(5), vec![5]), (0, vec![])];
-    assert_eq!(list_decided_rounds(&blocks), [Some(5); 2], "the leader's time has changed the state");
+fn a_leader_cannot_make_a_healthy_beacon_show_as_missing_once_a_header_has_a_clock() {
+    let far_round = 1 << 40;
+    let mut ledger = build_ledger(&[(get_time_ms(far_round), vec![far_round]), (0, vec![])]);
+    for (rounds, headers) in
+        [(&[5][..], vec![build_header(0, 5, 2)]), (&[], vec![]), (&[], vec![BatchHeader::default()])]
+    {
+        ledger.append_block(&build_block(&ledger, rounds, headers));
+    }
+    let rounds = [1, 2, 3, 4, 5]
+        .map(|height| ledger.get_state(Height(height + LAG as u64)).map(|state| state.round.0));
+    assert_eq!(rounds, [Some(far_round), None, Some(5), Some(5), Some(5)]);
+}
+
+#[test]
+fn only_the_draws_of_a_header_with_a_clock_wait_for_a_cutoff_and_are_proven() {
+    let mut ledger = create_ledger(1, get_parameters());
+    let old_header = BatchHeader { clock: None, ..build_draw_header(1, 0, 0) };
+    let cutoffs = [(4, 2), (5, 3)].map(|(round, height)| Cutoff {
+        producer: ProducerId(0),
+        clock: ProducerClock { round: Round(round), verified_height: Height(height) },
+    });
+    let build_notice = |cutoffs| Some(DrawNotice::Cutoffs(cutoffs));
+    let draw_header = BatchHeader { notice: build_notice(Vec::new()), ..build_draw_header(0, 4, 1) };
+    let covering_header = BatchHeader { notice: build_notice(cutoffs.to_vec()), ..build_header(0, 5, 4) };
+    for header in [old_header.clone(), draw_header.clone(), draw_header, old_header, covering_header] {
+        ledger.append_block(&build_block(&ledger, &[], vec![header]));
+    }
+    let states =
+        [1, 2, 3, 4].map(|height| ledger.get_draw_state(Round(5), Position(100 * height), Height(height)));
+    let flags = states.map(|state| (state.is_late, state.is_late_unproven));
+    assert_eq!(flags, [(false, true), (false, false), (true, false), (false, true)]);
 }
 
 #[test]

@@ -125,7 +125,6 @@ impl RoutedWrite {
                 AttemptResult::Unavailable => {}
             }
             tokio::time::sleep(RETRY_DELAY).await;
-            Box::pin(self.admitter.commit_missing_rounds(&self.write, 0)).await;
         }
     }
 

@@ -99,8 +99,6 @@ impl RequestFaults {
         }
         // The draw had an open round when it arrived.
         write.allow_late |= mode == ExpiryMode::Late;
-        // A held write has released its body.
-        admitter.commit_missing_rounds(write, 0).await;
     }
 }
 
