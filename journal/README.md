@@ -165,6 +165,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [build-time](build-time.md): The time of a build from source, and the packages
 - [crate-layout](crate-layout.md): Which crates were split, what each split gains, and the words for a view and a producer
 - [trace-assumptions](trace-assumptions.md): Facts that only the app knows, and why findings are proven without them
+- [draw-history](draw-history.md): The ids and scopes of old draws, in sorted files
 - [trace-cost](trace-cost.md): The trace's cost under game traffic
 - [explore-on-new-apps](explore-on-new-apps.md): `explore` on 27 defects of two apps that it was not built for
 - [read-lag](read-lag.md): The fault `lag_reads`

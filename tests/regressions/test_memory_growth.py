@@ -2,10 +2,11 @@
 
 import base64
 import os
+import time
 
 import pytest
 
-from harness.conditions import map_concurrently
+from harness.conditions import map_concurrently, wait_until
 from harness.injection import inject_into_calls
 from harness.processes import read_memory_mib, read_stat_fields
 from harness.records import build_bet, build_draw
@@ -85,16 +86,21 @@ def save_draws(network, indexes):
     return network.list_verdicts()
 
 
-@pytest.mark.open_bug("the supervisor grows with the draws")
 def test_supervisor_memory_grows_with_draws(start_network):
-    network, sizes_mib = start_network('beacon_period = "1s"'), []
-    for indexes in (range(100_000), range(100_000, 600_000)):
-        save_draws(network, indexes)
-        sizes_mib.append(read_memory_mib(network.descriptor["supervisor_pid"], "RssAnon"))
-    assert sizes_mib[1] - sizes_mib[0] < 4, f"the supervisor grows with the draws: {sizes_mib} MiB"
+    def measure_memory():
+        # The checker's state expires with its next entry.
+        network.save_records()
+        time.sleep(1)
+        return read_memory_mib(network.descriptor["supervisor_pid"], "RssAnon")
+
+    network = start_network('beacon_period = "1s"')
+    save_draws(network, range(100_000))
+    # The supervisor trims its heap every 10 s.
+    max_mib = min(measure_memory() for _ in range(15)) + 8
+    save_draws(network, range(100_000, 1_100_000))
+    assert wait_until(lambda: measure_memory() < max_mib, 90), f"{measure_memory()} MiB exceed {max_mib=}"
 
 
-@pytest.mark.open_bug("the repeated id is not proven")
 def test_checker_forgets_old_draws(start_network):
     network = start_network('beacon_period = "1s"\nretain = "10GB"')
     save_draws(network, range(1_000_000))

@@ -50,8 +50,8 @@ pub enum FindingName {
     AbandonedWrite,
     /// The app saved two draws with one `id` and `key`
     ///
-    /// A repeat that Wildgate has seen is always proven. With `retain`, a run of over 917,504 draws gets one
-    /// suspected finding, which says that the oldest ids were forgotten.
+    /// A repeat that Wildgate has seen is always proven. If the ids outgrow their share of `retain`, one
+    /// suspected finding says that the oldest were forgotten.
     RepeatedDrawId,
     /// The app stopped waiting for a pending and overdue draw, and repeated it on a later round
     ///
@@ -88,7 +88,7 @@ pub enum FindingName {
     UnsafeDrawRetry,
     /// The app sent the first attempt of a draw with `allow_late`
     ///
-    /// It is always only suspected, and is reported once for each key.
+    /// It is always only suspected, and is reported once for each key, up to 8,192 keys.
     NeedlessAllowLate,
     /// The app resumed a stream beyond a record that it had not received
     ///

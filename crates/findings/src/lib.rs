@@ -10,7 +10,7 @@ mod settings;
 mod summary;
 mod trace_file;
 
-pub use crate::checker::Checker;
+pub use crate::checker::{Checker, HistoryStorage};
 pub use crate::finding::{
     Finding, FindingGroup, FindingList, FindingName, MAX_FINDING_COUNT, escape_controls,
 };

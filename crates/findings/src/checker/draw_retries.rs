@@ -6,7 +6,7 @@
 //! `needless_allow_late`: the only attempt of a saved draw had `allow_late`. It is always suspected, since an earlier
 //! attempt may have failed before it reached a gateway.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -17,7 +17,10 @@ use super::attempts::{AttemptTable, SavedWrite, Write, hash_purpose};
 use super::context::{Context, GAP_BACKOFF_US};
 use super::exchange::{End, Exchange};
 use super::report::{Description, OpenFact, Report};
-use crate::FindingName;
+use crate::{Finding, FindingName};
+
+/// Beyond this many, one finding stands for the suspected ones of a name on all further keys.
+const MAX_BREACH_COUNT: usize = 1 << 13;
 
 /// An attempt with a draw whose outcome the app does not know.
 struct UnknownAttempt {
@@ -44,6 +47,8 @@ pub(super) struct DrawRetries {
     unknown_attempts: HashMap<Fingerprint, UnknownAttempt>,
     /// The first of each name on each record key, unless a later one is proven.
     breaches: BTreeMap<(FindingName, Option<SmolStr>), Breach>,
+    /// The names with a suspected breach that `breaches` lacks.
+    omitted_names: BTreeSet<FindingName>,
 }
 
 fn list_draws<'a>(
@@ -57,7 +62,15 @@ fn list_draws<'a>(
 impl DrawRetries {
     fn add_breach(&mut self, name: FindingName, record: &RecordSummary, breach: Breach) {
         let id = (name, record.key.clone());
-        if self.breaches.get(&id).is_none_or(|known| known.open_fact.is_some() && breach.open_fact.is_none())
+        if breach.open_fact.is_some()
+            && self.breaches.len() >= MAX_BREACH_COUNT
+            && !self.breaches.contains_key(&id)
+        {
+            self.omitted_names.insert(name);
+        } else if self
+            .breaches
+            .get(&id)
+            .is_none_or(|known| known.open_fact.is_some() && breach.open_fact.is_none())
         {
             self.breaches.insert(id, breach);
         }
@@ -150,6 +163,17 @@ impl DrawRetries {
     }
 
     pub fn report_findings(&self, report: &mut Report) {
+        for name in &self.omitted_names {
+            report.add_finding_on_all_keys((*name, Some("which keys those are")), |_| {
+                Finding::new(
+                    *name,
+                    [],
+                    format_args!(
+                        "Further keys have this finding, beyond the {MAX_BREACH_COUNT} that are kept"
+                    ),
+                )
+            });
+        }
         for ((name, key), breach) in &self.breaches {
             let Some(last) = breach.requests.last() else { continue };
             report.add_finding((*name, breach.open_fact), key.as_deref(), |context| {

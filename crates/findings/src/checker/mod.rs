@@ -29,6 +29,7 @@ use self::context::Context;
 use self::direct_reads::DirectReads;
 use self::draw_retries::DrawRetries;
 use self::draws::DrawTable;
+pub use self::draws::HistoryStorage;
 use self::exchange::{Bounds, End, Exchange, Read, Route};
 use self::lost_writes::LostWrites;
 use self::report::Report;
@@ -84,12 +85,10 @@ impl Checker {
         }
     }
 
-    /// For a network that removes its old records, and so may run without end. Otherwise each draw's id and scope stay in
-    /// memory. `repeated_draw_id` then covers at least the last 458,752 draws, and an old scope is remembered inexactly.
-    /// What it can no longer prove is suspected.
+    /// Otherwise each draw's id and scope stay in memory.
     #[must_use]
-    pub fn with_bounded_history(mut self) -> Self {
-        self.draws.has_bounded_history = true;
+    pub fn with_history_storage(mut self, storage: HistoryStorage) -> Self {
+        self.draws.set_storage(storage);
         self
     }
 
@@ -121,7 +120,7 @@ impl Checker {
         report.into_list()
     }
 
-    /// The ids and scopes that outlast their draws.
+    /// The ids and scopes in memory that outlast their draws.
     pub fn count_history_items(&self) -> usize {
         self.draws.count_history_items()
     }

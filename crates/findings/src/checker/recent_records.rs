@@ -49,6 +49,9 @@ impl RecentRecords {
         {
             self.unindexed.pop_front();
         }
+        if self.unindexed.capacity() > 2 * self.unindexed.len().max(MIN_RECORD_COUNT) {
+            self.unindexed.shrink_to_fit();
+        }
         // A ring uses all of its capacity, so doubling would waste half of the memory.
         if self.unindexed.len() == self.unindexed.capacity() {
             self.unindexed.reserve_exact(self.unindexed.len() / 4);

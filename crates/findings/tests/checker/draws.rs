@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
-use wildgate_findings::Checker;
 use wildgate_findings::FindingName::*;
+use wildgate_findings::{Checker, HistoryStorage};
 use wildgate_trace::*;
 
 use crate::trace::*;
@@ -421,10 +421,23 @@ fn page_with_a_key_prefix_does_not_show_that_the_draws_of_other_keys_are_ready()
 
 #[test]
 fn bounded_history_stops_growing_and_suspects_what_it_can_no_longer_prove() {
+    check_long_history(HistoryStorage { directory: None, max_bytes: Some(20 << 20) }, 1_500_000);
+}
+
+#[test]
+fn history_in_files_takes_bounded_memory_and_forgets_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    check_long_history(
+        HistoryStorage { directory: Some(directory.path().to_owned()), max_bytes: None },
+        120_000,
+    );
+}
+
+fn check_long_history(storage: HistoryStorage, max_item_count: usize) {
     const WRITE_RECORD_COUNT: u64 = 10_000;
     let mut trace = Trace::new();
     trace.has_periodic_rounds = false;
-    let mut checker = Checker::new(trace.settings.clone(), 1).with_bounded_history();
+    let mut checker = Checker::new(trace.settings.clone(), 1).with_history_storage(storage.clone());
     let mut check_entries = |trace: &mut Trace| {
         trace.entries.drain(..).for_each(|entry| checker.push_entry(entry));
         checker.advance_watermark(trace.now_us);
@@ -452,21 +465,41 @@ fn bounded_history_stops_growing_and_suspects_what_it_can_no_longer_prove() {
         trace.commit_round(round);
         trace.advance_time(2_000);
         let (item_count, _) = check_entries(&mut trace);
-        assert!(item_count < 1_100_000, "item_count is {item_count} at round {round}");
+        assert!(item_count < max_item_count, "item_count is {item_count} at round {round}");
     }
     let [forgotten_positions, new_positions] =
         [("t", 150), ("new", 151)].map(|(key, round)| save_late_bet(&mut trace, key, round));
     let repeated_draw = change_field(create_draw("a", 152), "/key", json!("105/0"));
     let repeated_position = trace.save_records(None, &[repeated_draw]).first_position;
     trace.save_records(None, &[change_field(create_draw("a", 152), "/key", json!("2/0"))]);
-    let forgotten_ids = (Suspected, RepeatedDrawId, vec![1 + 2 * 458_752]);
-    let expected = [
+    let mut expected = vec![
         (Proven, BetAfterDraw, early_positions),
         (Proven, RepeatedDrawId, vec![3 + 103 * WRITE_RECORD_COUNT, repeated_position]),
         (Proven, BetAfterDraw, new_positions),
-        forgotten_ids.clone(),
+        // Its key has had an earlier draw.
         (Suspected, BetAfterDraw, forgotten_positions),
     ];
-    assert_eq!(check_entries(&mut trace).1, expected);
-    assert_eq!(summarize_list(&checker.list_findings(Some("2/0"), true).0), [forgotten_ids]);
+    let findings = check_entries(&mut trace).1;
+    let old_findings = summarize_list(&checker.list_findings(Some("2/0"), true).0);
+    match (storage.max_bytes, &old_findings[..]) {
+        (Some(_), [forgotten_ids @ (Suspected, RepeatedDrawId, _)]) => {
+            expected.insert(3, forgotten_ids.clone())
+        }
+        (None, _) => expected.insert(1, (Proven, RepeatedDrawId, vec![3, repeated_position + 1])),
+        _ => panic!("old_findings={old_findings:?}"),
+    }
+    assert_eq!(findings, expected);
+}
+
+#[test]
+fn one_finding_stands_for_the_needless_allow_late_of_further_keys() {
+    let mut trace = Trace::new();
+    let create_other = |index: u32| change_field(create_draw("a", 3), "/key", json!(index.to_string()));
+    trace.save_records(None, &Vec::from_iter((0..10_000).map(create_other)));
+    trace.change_request(|request| request.target = "/v1/records?allow_late=true".into());
+    assert_eq!(trace.list_findings(None, true).0.suspected_counts, [(NeedlessAllowLate, 8_193)].into());
+    assert_eq!(
+        summarize_list(&trace.list_findings(Some("9999"), true).0),
+        [(Suspected, NeedlessAllowLate, vec![])]
+    );
 }

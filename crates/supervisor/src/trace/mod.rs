@@ -22,7 +22,7 @@ use wildgate_control::Role;
 use wildgate_control::lock::DirectoryLock;
 use wildgate_control::settings::Settings;
 use wildgate_directory::data_dir::DataDir;
-use wildgate_findings::Checker;
+use wildgate_findings::{Checker, HistoryStorage};
 use wildgate_node::heap::trim_heap;
 use wildgate_node::tracer::get_monotonic_time_us;
 use wildgate_node::{ThreadPriority, get_unix_time_ms, run_at_priority};
@@ -56,6 +56,11 @@ const SLOW_LINK_BYTES_PER_S: f64 = 500e3;
 const PAUSE_PER_TRANSFER_TIME: u32 = 7;
 /// The machine's requests are unchecked meanwhile.
 const MAX_PAUSE: Duration = Duration::from_secs(20);
+
+/// The ids and scopes of old draws take at most `retain` divided by this. If that is below `MIN_HISTORY_BYTES`, they take
+/// that much memory instead.
+const HISTORY_SHARE_DIVISOR: u64 = 32;
+const MIN_HISTORY_BYTES: u64 = 32 << 20;
 
 /// Pages of this size are checked at a follower's priority, so that they delay no gateway and no leader. Smaller ones
 /// take microseconds. Larger ones are a backlog, which must not grow until a node's buffer drops entries.
@@ -96,7 +101,12 @@ impl TraceCollector {
     pub fn new(settings: &Settings, data_dir: &DataDir, lock: &'static DirectoryLock) -> Self {
         let (scenario, machine_count) = (&settings.scenario, settings.placement.hosts.len());
         let checker = Checker::new(scenario.findings.clone(), scenario.get_fault_limit());
-        let checker = if scenario.retain.is_some() { checker.with_bounded_history() } else { checker };
+        let history_bytes = scenario.get_retain_share(HISTORY_SHARE_DIVISOR);
+        let has_files = history_bytes.is_none_or(|byte_count| byte_count >= MIN_HISTORY_BYTES);
+        let checker = checker.with_history_storage(HistoryStorage {
+            directory: has_files.then(|| data_dir.get_log_dir()),
+            max_bytes: history_bytes.map(|byte_count| byte_count.max(MIN_HISTORY_BYTES)),
+        });
         let max_bytes =
             scenario.get_retain_share(wildgate_scenario::SEGMENT_SHARE_DIVISOR).unwrap_or(u64::MAX);
         let store = TraceStore::new(

@@ -3,6 +3,7 @@
 mod bets;
 mod cutoffs;
 mod draw_ids;
+mod history;
 mod logged_record;
 mod overlaps;
 mod reads;
@@ -21,6 +22,7 @@ use smallvec::SmallVec;
 use self::bets::Bet;
 use self::cutoffs::CutoffTable;
 use self::draw_ids::DrawIds;
+pub use self::history::HistoryStorage;
 use self::logged_record::LoggedRecord;
 use self::overlaps::Overlap;
 use self::saved_draw::Readiness;
@@ -50,8 +52,6 @@ struct RepeatedId {
 
 #[derive(Default)]
 pub(super) struct DrawTable {
-    /// See `Checker::with_bounded_history`.
-    pub has_bounded_history: bool,
     draws: DrawStore,
     scopes: ScopeTable,
     unlocated: HashMap<u64, UnlocatedDraws>,
@@ -74,6 +74,12 @@ pub(super) struct DrawTable {
 }
 
 impl DrawTable {
+    pub fn set_storage(&mut self, storage: HistoryStorage) {
+        let storage =
+            HistoryStorage { max_bytes: storage.max_bytes.map(|byte_count| byte_count / 2), ..storage };
+        (self.ids.earlier.storage, self.scopes.idle.storage) = (storage.clone(), storage);
+    }
+
     pub fn add_commit(
         &mut self,
         height: u64,
@@ -136,10 +142,8 @@ impl DrawTable {
                 || successors.contains(&draw.record.position)
         });
         self.scopes.expire_draws(start_us);
-        if self.has_bounded_history {
-            let draws = self.draws.list_draws().filter(|draw| !draw.get_details().bets.is_empty());
-            self.scopes.limit_histories(draws.filter_map(|draw| draw.scope));
-        }
+        let draws = self.draws.list_draws().filter(|draw| !draw.get_details().bets.is_empty());
+        self.scopes.limit_histories(draws.filter_map(|draw| draw.scope));
         self.unlocated.retain(|_, UnlocatedDraws { write_ids, .. }| {
             write_ids.retain(|id| {
                 attempts.get_write(*id).is_some_and(|write| write.first.arrival.latest_us >= start_us)

@@ -4,15 +4,17 @@ use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 use wildgate_trace::{Fingerprint, RecordSummary, SmolStr};
 
+use super::history::{HistoryTable, LostEntry};
 use crate::FindingSettings;
 use crate::checker::hash_value;
 
 /// In place of the time of a draw's readiness.
 const PENDING_US: u64 = u64::MAX;
 
-/// A bounded history keeps this many scopes beside those with a stored draw.
-const MAX_IDLE_HISTORY_COUNT: usize = 1 << 17;
-const FORGOTTEN_BIT_COUNT: u64 = 1 << 25;
+/// This many scopes stay in memory beside those with a stored draw.
+const MAX_IDLE_HISTORY_COUNT: usize = 1 << 15;
+/// In the value of a `HistoryEntry`. No rule tells higher counts apart.
+const DRAW_COUNT_BITS: u32 = 2;
 
 fn hash_scope(key: &Option<SmolStr>, value_hash: Option<Fingerprint>) -> u64 {
     hash_value((key, value_hash))
@@ -55,47 +57,55 @@ pub struct ScopeTable {
     /// the positions of the pending draws.
     draws: HashMap<u64, SmallVec<[(u64, u64); 1]>>,
     histories: HashMap<u64, ScopeHistory>,
-    forgotten: ForgottenScopes,
+    /// The scopes that are not in `histories`.
+    pub idle: HistoryTable,
+    /// The highest `expired_ready_us` that `idle` has got.
+    idle_ready_us: u64,
 }
 
-/// A Bloom filter. A false positive gives a scope an earlier draw, which leaves a finding suspected.
-#[derive(Default)]
-struct ForgottenScopes {
-    /// Empty until the first scope.
-    bits: Vec<u8>,
-    expired_ready_us: u64,
-}
-
-fn locate_bit(scope: u64) -> (usize, u8) {
-    ((scope % FORGOTTEN_BIT_COUNT / 8) as usize, 1 << (scope % 8))
-}
-
-impl ForgottenScopes {
-    fn add_scope(&mut self, scope: u64, history: ScopeHistory) {
-        let (index, mask) = locate_bit(scope);
-        self.bits.resize(FORGOTTEN_BIT_COUNT as usize / 8, 0);
-        self.bits[index] |= mask;
-        self.expired_ready_us = self.expired_ready_us.max(history.expired_ready_us);
+impl ScopeHistory {
+    fn encode_value(self) -> u64 {
+        self.expired_ready_us << DRAW_COUNT_BITS | u64::from(self.draw_count.min((1 << DRAW_COUNT_BITS) - 1))
     }
 
-    fn find_history(&self, scope: u64) -> Option<ScopeHistory> {
-        let (index, mask) = locate_bit(scope);
-        let history =
-            ScopeHistory { draw_count: 1, has_overlap: false, expired_ready_us: self.expired_ready_us };
-        (self.bits.get(index)? & mask != 0).then_some(history)
+    fn decode_value(value: u64) -> Self {
+        let draw_count = (value % (1 << DRAW_COUNT_BITS)) as u32;
+        Self { draw_count, has_overlap: false, expired_ready_us: value >> DRAW_COUNT_BITS }
     }
 }
 
 impl ScopeTable {
+    /// It may be `None` for a scope without a stored draw or an overlap.
     pub fn get_history(&self, scope: u64) -> Option<ScopeHistory> {
-        self.histories.get(&scope).copied().or_else(|| self.forgotten.find_history(scope))
+        self.histories.get(&scope).copied()
+    }
+
+    /// A lost history has an earlier draw, which leaves a finding suspected.
+    fn load_history(&self, scope: u64) -> ScopeHistory {
+        self.get_history(scope).unwrap_or_else(|| match self.idle.find_value(scope) {
+            Ok(value) => value.map(ScopeHistory::decode_value).unwrap_or_default(),
+            Err(LostEntry) => {
+                ScopeHistory { draw_count: 1, has_overlap: false, expired_ready_us: self.idle_ready_us }
+            }
+        })
+    }
+
+    /// Whether a draw of `scope` that has expired became ready after `time_us`. It reads a file only for an old time.
+    pub fn has_expired_draw(&self, scope: u64, time_us: u64) -> bool {
+        (time_us < self.idle_ready_us || self.histories.contains_key(&scope))
+            && time_us < self.load_history(scope).expired_ready_us
+    }
+
+    /// Whether `has_expired_draw` can be true for a scope without a `get_history`.
+    pub fn has_idle_scopes(&self) -> bool {
+        self.idle_ready_us > 0
     }
 
     pub fn set_history(&mut self, scope: u64, history: ScopeHistory) {
         self.histories.insert(scope, history);
     }
 
-    /// Keeps the histories of `needed_scopes`, on which a finding depends.
+    /// Moves histories to `idle`, but not those of `needed_scopes`, on which a finding depends.
     pub fn limit_histories(&mut self, needed_scopes: impl Iterator<Item = u64>) {
         if self.histories.len() <= self.draws.len() + MAX_IDLE_HISTORY_COUNT {
             return;
@@ -104,15 +114,17 @@ impl ScopeTable {
         let is_idle = |scope: &u64, history: &mut ScopeHistory| {
             !(history.has_overlap || self.draws.contains_key(scope) || needed_scopes.contains(scope))
         };
-        self.histories
-            .extract_if(is_idle)
-            .for_each(|(scope, history)| self.forgotten.add_scope(scope, history));
+        let entries = self.histories.extract_if(is_idle).map(|(scope, history)| {
+            self.idle_ready_us = self.idle_ready_us.max(history.expired_ready_us);
+            [scope, history.encode_value()]
+        });
+        self.idle.add_entries(entries.collect());
         // Tombstones would make the table grow.
         self.histories.shrink_to_fit();
     }
 
     pub fn count_histories(&self) -> usize {
-        self.histories.len()
+        self.histories.len() + self.idle.count_resident_entries()
     }
 
     /// The draws of `scope` that may have been pending at `time_us` or later.
@@ -128,8 +140,8 @@ impl ScopeTable {
     }
 
     pub fn add_pending_draw(&mut self, scope: u64, position: u64) {
-        let create_history = || self.forgotten.find_history(scope).unwrap_or_default();
-        self.histories.entry(scope).or_insert_with(create_history).draw_count += 1;
+        let history = self.load_history(scope);
+        self.set_history(scope, ScopeHistory { draw_count: history.draw_count.saturating_add(1), ..history });
         let draws = self.draws.entry(scope).or_default();
         draws.insert(draws.partition_point(|draw| *draw < (PENDING_US, position)), (PENDING_US, position));
     }

@@ -110,7 +110,7 @@ impl DrawTable {
     }
 
     fn check_draw_id(&mut self, (index, position, summary): WriteRecord, logger: &mut RecordLogger) {
-        let first_position = self.ids.add_id(hash_purpose(summary), position, self.has_bounded_history);
+        let first_position = self.ids.add_id(hash_purpose(summary), position);
         if first_position != position {
             let first = self.draws.get_draw(first_position).map(|draw| draw.record.clone());
             self.repeated_ids.push(RepeatedId {
@@ -130,8 +130,8 @@ impl DrawTable {
         context: &Context,
     ) {
         let keeps_one_bet = self.is_further_bet_needless(scope, summary, context);
-        let (history, unlocated) = (self.scopes.get_history(scope), self.unlocated.get_mut(&scope));
-        if history.is_none() && unlocated.is_none() {
+        let unlocated = self.unlocated.get_mut(&scope);
+        if self.scopes.get_history(scope).is_none() && unlocated.is_none() && !self.scopes.has_idle_scopes() {
             return;
         }
         let timing = BetTiming::new(position, summary, logger.saved, attempts);
@@ -139,14 +139,13 @@ impl DrawTable {
         let positions = self.scopes.list_positions(scope, time_us);
         let draw_position =
             timing.select_draw(positions.filter_map(|position| self.draws.get_draw(position)));
-        let expired_ready_us = history.map_or(0, |history| history.expired_ready_us);
         let bets = match draw_position.and_then(|position| self.draws.get_draw_mut(position)) {
             Some(draw) if keeps_one_bet && !draw.get_details().bets.is_empty() => {
                 draw.edit_details().has_omitted_bets = true;
                 None
             }
             Some(draw) => Some(&mut draw.edit_details().bets),
-            None if time_us.saturating_add(ARRIVAL_TOLERANCE_US) < expired_ready_us => {
+            None if self.scopes.has_expired_draw(scope, time_us.saturating_add(ARRIVAL_TOLERANCE_US)) => {
                 Some(&mut self.old_bets)
             }
             None => unlocated.map(|unlocated| &mut unlocated.bets),
