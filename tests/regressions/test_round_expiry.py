@@ -2,6 +2,8 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness.conditions import require_setup, wait_until
 from harness.records import build_draw
 
@@ -21,3 +23,25 @@ def test_expiry_on_another_gateway_refuses_draws_at_the_holder(start_network):
 
     assert is_closed, "the holder still offers the round"
     assert selected.result().status == 422
+
+
+@pytest.mark.parametrize("index", [0, 1])
+def test_expired_draw_withholds_its_round_only_if_the_holder_admits_it(start_network, index):
+    network = start_network('gateways = 2\nbeacon_mode = "on_demand"\nretain = "64MiB"\nretry_window = "1m"')
+    network.wait_for_draw(network.save_draw("first", index=index), 30, "ready")
+    network.inject_fault("expire_round", key="selected", mode="late")
+    fault_id = network.inject_fault("withhold_round", key="selected")
+    round_number = network.get_status(index=index)["next_draw_round"]
+    # Only the holder checks the age.
+    headers = {"Idempotency-Key": "refused", "Wildgate-Retry-Age": "3600000"}
+    body = {"records": [build_draw("refused", round_number, "selected")]}
+    response = network.call_node("/v1/records", body, index=index, headers=headers)
+    require_setup(response.body.get("code") == "retry_window_expired", f"the draw got {response}")
+    receipt = network.save_records([build_draw("other", round_number)], query="?allow_late=true")
+    assert network.get_draw(receipt["first_position"], 20)["status"] == "ready", "a refused draw withholds its round"
+
+    record = build_draw("admitted", network.get_status(index=index)["next_draw_round"], "selected")
+    position = network.save_records([record], "admitted", index=index)["first_position"]
+    assert network.get_draw(position, 2)["status"] == "pending"
+    network.end_fault(fault_id)
+    network.wait_for_draw(position, 30, "ready")

@@ -15,6 +15,6 @@ pub use node_faults::{
 };
 pub use request_fault::{
     APP_COUNTER_PREFIX, BEACON_USE_COUNTER, DrawCommit, ExpiryMode, FaultId, LossMode, MAX_LOOP_DURATION,
-    RECEIPT_TIMEOUT, ROUND_SELECTION_PATH, RequestAction, RequestFault, RequestFilter, RequestLimit,
-    RoundSelection, TruncationTarget, format_request_counter,
+    ProvisionalSelection, RECEIPT_TIMEOUT, ROUND_SELECTION_PATH, RequestAction, RequestFault, RequestFilter,
+    RequestLimit, RoundSelection, TruncationTarget, format_request_counter,
 };

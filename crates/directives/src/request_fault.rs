@@ -170,6 +170,16 @@ pub struct RoundSelection {
     pub rounds: BTreeSet<Round>,
     /// `None` until the draws are saved.
     pub commit: Option<DrawCommit>,
+    /// Set if the draws may still be refused.
+    pub provisional: Option<ProvisionalSelection>,
+}
+
+/// It withholds rounds independently of any other selection of the same fault.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ProvisionalSelection {
+    /// Random.
+    pub id: u64,
+    pub has_ended: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

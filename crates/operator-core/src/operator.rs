@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use wildgate_beacon::RoundPolicy;
-use wildgate_directives::{BeaconFaults, DrawCommit, RequestAction, RequestFault};
+use wildgate_directives::{BeaconFaults, DrawCommit, ProvisionalSelection, RequestAction, RequestFault};
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{BeaconMode, CommittedSegment, Committee, Message, OperatorIndex, Peer, Round};
 
@@ -137,6 +137,20 @@ impl Operator {
         if self.outbox.get_selected_rounds().is_leaked(round) && self.faults.stall.is_none() {
             self.publish_round(unix_ms, round);
         }
+    }
+
+    /// `select_round` for a draw that is not admitted yet.
+    pub fn apply_provisional_selection(
+        &mut self,
+        unix_ms: u64,
+        fault: &RequestFault,
+        round: Round,
+        selection: ProvisionalSelection,
+    ) {
+        let clock_ms = read_clock(&self.faults.drifts, unix_ms);
+        self.outbox.change_selected_rounds(|selected| {
+            selected.apply_provisional_selection(fault, round, selection, clock_ms)
+        });
     }
 
     /// Releases the rounds that only faults other than `faults` withhold.

@@ -10,7 +10,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
-use wildgate_directives::{DrawCommit, NodeFaults, RequestFault};
+use wildgate_directives::{NodeFaults, RequestFault, RoundSelection};
 use wildgate_http::serve_http;
 use wildgate_node::{
     NodeContext, NodeReport, ThreadPriority, get_confirmed_time_ms, lower_thread_priority,
@@ -43,8 +43,12 @@ struct SharedState {
 }
 
 impl SharedState {
-    fn select_round(&self, fault: &RequestFault, round: Round, commit: Option<DrawCommit>) {
-        self.operator.lock().select_round(read_time(), fault, round, commit);
+    fn select_round(&self, fault: &RequestFault, round: Round, selection: &RoundSelection) {
+        let (mut operator, now) = (self.operator.lock(), read_time());
+        match selection.provisional {
+            Some(provisional) => operator.apply_provisional_selection(now.unix_ms, fault, round, provisional),
+            None => operator.select_round(now, fault, round, selection.commit),
+        }
         // Wakes the event loop, which is awake anyway if the queue is full.
         let _ = self.requests.try_send(round);
     }
@@ -192,8 +196,8 @@ async fn serve_as_operator(context: NodeContext) -> anyhow::Result<()> {
         Arc::new(SharedState { operator: Mutex::new(operator), progress: Notify::new(), requests: sender });
     let (selection_state, control_token) = (state.clone(), config.http_access.control_token.as_deref());
     let router = trace_app_reads(build_drand_router(committee, state.clone()), recorder).merge(
-        build_selection_router(faults.clone(), control_token, move |fault, round, commit| {
-            selection_state.select_round(fault, round, commit)
+        build_selection_router(faults.clone(), control_token, move |fault, round, selection| {
+            selection_state.select_round(fault, round, selection)
         }),
     );
     let event_loop = EventLoop {

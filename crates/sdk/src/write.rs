@@ -257,7 +257,13 @@ impl Client {
             {
                 error.with_write(self, key, None)
             }
-            Err(error) => error.offset_record_index(saved_count),
+            Err(error) => {
+                // No other error reveals a generated key, so no call can repeat it.
+                if key_history == KeyHistory::Unused {
+                    self.incomplete_loads.lock().remove(key);
+                }
+                error.offset_record_index(saved_count)
+            }
         };
         Err(if saved_count == 0 {
             error

@@ -127,18 +127,27 @@ public sealed class WildgateNetwork : IAsyncDisposable
     public Task HealFaultsAsync(CancellationToken cancellationToken = default) =>
         ChangeFaultsAsync(new(HttpMethod.Delete, "/v1/faults"), cancellationToken);
 
-    /// <summary>Keeps a fault in force until the result is disposed, as by <c>await using</c>.</summary>
+    /// <summary>Keeps a fault in force until the result is disposed, as by <c>await using</c>. A canceled call ends its fault before it throws.</summary>
     public async Task<IAsyncDisposable> InjectFaultAsync(Fault fault, CancellationToken cancellationToken = default)
     {
+        cancellationToken.ThrowIfCancellationRequested();
+        long faultId;
         try
         {
-            return new FaultScope(this, await StartFaultAsync(fault, cancellationToken).ConfigureAwait(false));
+            // Only the response has the id that ends the fault, so the request is not canceled.
+            faultId = await StartFaultAsync(fault, CancellationToken.None).ConfigureAwait(false);
         }
-        catch (UnconfirmedFaultException error) when (error.FaultId is { } faultId)
+        catch (UnconfirmedFaultException error) when (error.FaultId is { } unconfirmedId)
         {
-            await control.ChangeFaultsAsync<FaultChange>(new(HttpMethod.Delete, $"/v1/faults/{faultId}"), cancellationToken).ConfigureAwait(false);
+            await control.ChangeFaultsAsync<FaultChange>(new(HttpMethod.Delete, $"/v1/faults/{unconfirmedId}"), CancellationToken.None).ConfigureAwait(false);
             throw;
         }
+        if (cancellationToken.IsCancellationRequested)
+        {
+            await EndFaultAsync(faultId, CancellationToken.None).ConfigureAwait(false);
+            throw new OperationCanceledException(cancellationToken);
+        }
+        return new FaultScope(this, faultId);
     }
 
     /// <summary>The faults in force, and those that ended at or after <paramref name="since"/>.</summary>

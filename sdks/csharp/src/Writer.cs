@@ -69,6 +69,11 @@ internal sealed partial class Writer(GatewayPool gateways, TimeSpan timeout)
             {
                 throw new UnknownOutcomeException(key.Text, (error as UnknownOutcomeException)?.InnerException ?? error) { Receipts = receipts };
             }
+            // No other error reveals a generated key, so no call can repeat it.
+            if (!key.IsFromCaller)
+            {
+                incompleteLoads.TryRemove(key.Text, out _);
+            }
             // After a reused key, an earlier call has saved an unknown number of the remaining records.
             if (savedCount == 0 || error is ApiException { Code: KeyReused })
             {

@@ -51,6 +51,29 @@ internal static class NetworkTests
         CheckEqual(true, await network.AdvanceRoundAsync() > draw.Round);
     }
 
+    public static async Task CanceledInjectionLeavesNoFault()
+    {
+        await using var network = await WildgateNetwork.StartAsync(Options);
+        foreach (var _ in Enumerable.Range(0, 20))
+        {
+            using var cancellation = new CancellationTokenSource();
+            var injection = network.InjectFaultAsync(new(FaultType.Crash) { Validators = ValidatorSelector.All }, cancellation.Token);
+            // The supervisor lists the fault before the nodes have applied it.
+            while (!injection.IsCompleted && (await network.ListFaultsAsync()).Count == 0)
+            {
+            }
+            await cancellation.CancelAsync();
+            try
+            {
+                await using var scope = await injection;
+            }
+            catch (OperationCanceledException)
+            {
+            }
+            CheckEqual(0, (await network.ListFaultsAsync()).Count);
+        }
+    }
+
     public static async Task FaultsEndWithTheirScope()
     {
         await using var network = await WildgateNetwork.StartAsync(Options);

@@ -275,6 +275,8 @@ export class Writer {
         const cause = thrown instanceof Error ? thrown : new Error(inspect(thrown));
         throw Object.assign(new UnknownOutcomeError(key, cause), { receipts });
       }
+      // No other error reveals a generated key, so no call can repeat it.
+      if (isKeyGenerated) this.#incompleteLoads.delete(key);
       // After a reused key, an earlier call has saved an unknown number of the remaining records.
       const isKeyReused = error instanceof ApiError && error.code === "idempotency_key_reused";
       if (savedCount === 0 || isKeyReused) throw error;

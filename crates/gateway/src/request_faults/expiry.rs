@@ -8,7 +8,7 @@ use axum::body::Bytes;
 use tokio::sync::broadcast;
 use wildgate_api::Problem;
 use wildgate_client::WriteError;
-use wildgate_directives::{ExpiryMode, RequestAction};
+use wildgate_directives::{ExpiryMode, ProvisionalSelection, RequestAction};
 use wildgate_node::get_unix_time_ms;
 use wildgate_types::Round;
 
@@ -52,39 +52,42 @@ impl RequestFaults {
     }
 
     /// Confirms `selection` and returns once its first round is due, unless the draw is refused anyway or the fault ends.
+    /// The caller must end the returned selection of `withholding` after the draw's admission or refusal.
     pub(super) async fn expire_round(
         &self,
         admitter: &WriteAdmitter,
         write: &mut ParsedWrite,
         selection: &mut Selection,
         withholding: Option<&Selection>,
-    ) {
+    ) -> Option<ProvisionalSelection> {
         let (RequestAction::ExpireRound { mode }, Some(&round)) =
             (selection.action, selection.rounds.first())
         else {
-            return;
+            return None;
         };
         let check_draws = || admitter.check_draws(write);
         match check_draws() {
             // Another draw has closed the round, so the app gets the answer of this fault.
             Err(WriteError::PublicRound { .. }) if mode == ExpiryMode::Refuse => {
                 selection.confirm_request();
-                return;
+                return None;
             }
-            Err(_) => return,
+            Err(_) => return None,
             Ok(()) => {}
         }
         let due_time_ms =
             admitter.chain_index.read_ledger(|ledger| ledger.get_policy().get_due_time_ms(round));
         if due_time_ms > Some(get_unix_time_ms() + MAX_WAIT.as_millis() as u64) {
-            return;
+            return None;
         }
         let is_expired = || is_due(admitter, round) || (mode == ExpiryMode::Refuse && check_draws().is_err());
+        // The round of a late draw would be released before its admission.
+        let withholding = withholding.filter(|_| mode == ExpiryMode::Late);
+        let provisional = withholding.map(|_| ProvisionalSelection { id: rand::random(), has_ended: false });
+        if let Some((withholding, provisional)) = withholding.zip(provisional) {
+            self.operators.send_provisional_selection(withholding, provisional).await;
+        }
         let make_due = async {
-            // Only overload can still refuse a late draw, and its round would be released before its admission.
-            if let Some(withholding) = withholding.filter(|_| mode == ExpiryMode::Late) {
-                self.operators.send_selection(withholding, None).await;
-            }
             if due_time_ms.is_none() {
                 let Ok(()) = self.close_round(admitter, round).await else { return };
             }
@@ -99,6 +102,22 @@ impl RequestFaults {
         }
         // The draw had an open round when it arrived.
         write.allow_late |= mode == ExpiryMode::Late;
+        provisional
+    }
+
+    pub(super) async fn end_provisional_selection(
+        &self,
+        withholding: Option<&Selection>,
+        provisional: Option<ProvisionalSelection>,
+    ) {
+        if let Some((withholding, provisional)) = withholding.zip(provisional) {
+            self.operators
+                .send_provisional_selection(
+                    withholding,
+                    ProvisionalSelection { has_ended: true, ..provisional },
+                )
+                .await;
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use wildgate_api::CONTROL_TOKEN_HEADER;
-use wildgate_directives::{DrawCommit, FaultId, ROUND_SELECTION_PATH, RoundSelection};
+use wildgate_directives::{DrawCommit, FaultId, ProvisionalSelection, ROUND_SELECTION_PATH, RoundSelection};
 use wildgate_node::NodeConfig;
 use wildgate_types::Round;
 
@@ -40,12 +40,25 @@ impl OperatorClient {
         self.send_rounds((selection.fault_id, selection.rounds.clone()), commit).await
     }
 
+    pub(super) async fn send_provisional_selection(
+        &self,
+        selection: &Selection,
+        provisional: ProvisionalSelection,
+    ) {
+        let (fault_id, rounds) = (selection.fault_id, selection.rounds.clone());
+        self.send_body(RoundSelection { fault_id, rounds, commit: None, provisional: Some(provisional) })
+            .await
+    }
+
     /// Returns once every operator applies the fault to the rounds, or has failed to answer.
     pub async fn send_rounds(&self, (fault_id, rounds): SelectedRounds, commit: Option<DrawCommit>) {
-        if rounds.is_empty() {
+        self.send_body(RoundSelection { fault_id, rounds, commit, provisional: None }).await
+    }
+
+    async fn send_body(&self, body: RoundSelection) {
+        if body.rounds.is_empty() {
             return;
         }
-        let body = RoundSelection { fault_id, rounds, commit };
         let send_request = async |url: &String| {
             let mut request = self.http.post(url).header(CONTROL_TOKEN_HEADER, &self.control_token);
             if let Some(token) = &self.write_token {

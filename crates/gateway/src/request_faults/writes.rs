@@ -306,7 +306,7 @@ impl RequestFaults {
             mut delay,
             ..
         } = selections;
-        let key_hash = write.get_key_hash();
+        let (key_hash, mut provisional) = (write.get_key_hash(), None);
         let admission = async {
             let byte_count = write.request.count_bytes();
             let permit = (release.is_some() || expiry.is_some())
@@ -320,7 +320,7 @@ impl RequestFaults {
                     .subjects
                     .iter()
                     .for_each(|subject| _ = self.draw_events.send(DrawEvent::Expired(*subject)));
-                self.expire_round(&admitter, &mut write, selection, withholding.as_ref()).await;
+                provisional = self.expire_round(&admitter, &mut write, selection, withholding.as_ref()).await;
             }
             drop(permit);
             let selections =
@@ -340,6 +340,7 @@ impl RequestFaults {
             self.holds.lock().remove(&key_hash);
         }
         if admission.is_err() {
+            self.end_provisional_selection(withholding.as_ref(), provisional).await;
             // The client's next request may go to another gateway.
             let selections = [&mut expiry, &mut withholding, &mut leak, &mut loss, &mut delay];
             join_all(selections.into_iter().flatten().map(Selection::return_turn)).await;
@@ -349,6 +350,7 @@ impl RequestFaults {
             self.operators.send_selection(selection, None).await;
         }
         drop(round_hold);
+        self.end_provisional_selection(withholding.as_ref(), provisional).await;
         withholding.as_mut().map(Selection::confirm_request);
         let saved = admission.wait_for_commit().await?;
         for selection in leak.iter_mut().chain(&mut delay) {

@@ -203,6 +203,9 @@ class Writer:
                 call_error = UnknownOutcomeError(key.text, cause)
                 call_error.receipts = receipts
                 raise call_error from call_error.cause
+            # No other error reveals a generated key, so no call can repeat it.
+            if not key.is_from_caller:
+                self._incomplete_loads.pop(key.text, None)
             # After a reused key, an earlier call has saved an unknown number of the remaining records.
             if not saved_count or (isinstance(error, ApiError) and error.code == "idempotency_key_reused"):
                 raise
