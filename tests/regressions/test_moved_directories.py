@@ -9,7 +9,7 @@ from harness.conditions import require_setup, wait_until
 from harness.disks import Ext4Image, mount_tmpfs
 from harness.fleet import Fleet, format_loopback_host
 from harness.network import Network
-from harness.processes import BINARY, run_process, run_tool
+from harness.processes import REPOSITORY, BINARY, run_process, run_tool
 from harness.records import build_bet
 
 
@@ -46,6 +46,33 @@ def test_down_on_full_disk_prevents_move(stack, tmp_path, create_network):
     run_tool("mv", network.directory, moved.directory)
     moved.assert_launch()
     assert moved.read_values() == [0]
+
+
+@pytest.mark.needs("root")
+def test_failed_upgrade_on_full_disk_prevents_move(stack, tmp_path, create_network):
+    """The upgrade of `retain` fails before any node starts."""
+    mount_point = mount_tmpfs(stack, tmp_path / "disk", "64M")
+    network, moved = create_network(mount_point / "network"), create_network("moved")
+    shutil.copytree(REPOSITORY / "crates/cli/tests/fixtures/release-0.5.0/retain/data", network.directory)
+    (mount_point / "filler").write_bytes(bytes(shutil.disk_usage(mount_point).free - (200 << 10)))
+    require_setup(network.launch_nodes().returncode == 1, "the launch has passed")
+    run_tool("mv", network.directory, moved.directory)
+    moved.assert_launch()
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_failed_launch_keeps_the_kind_of_the_last_stop(network, create_network, is_killed):
+    network.save_values([0])
+    network.kill_nodes() if is_killed else network.require_command("down")
+    log_path = network.directory / "logs/gateway-0.log"
+    log_path.unlink()
+    log_path.mkdir()
+    require_setup(network.launch_nodes().returncode == 1, "the launch has passed")
+    log_path.rmdir()
+    copy = create_network("copy")
+    shutil.copytree(network.directory, copy.directory)
+    result = copy.launch_nodes()
+    assert (result.returncode, "running or killed" in result.stderr) == (int(is_killed), is_killed), result.stderr
 
 
 def test_replaced_adopter_prevents_resume(stack, tmp_path):

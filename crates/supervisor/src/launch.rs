@@ -41,7 +41,9 @@ use crate::limits::get_validator_index;
 use crate::node::NodeEnvironment;
 use crate::pair_keys::PairKeyIssuer;
 use crate::restored_machine::LogComparison;
-use crate::resume::{check_directory, record_beacon_continuity, record_launch, select_instance_id};
+use crate::resume::{
+    check_directory, record_beacon_continuity, record_launch, select_instance_id, store_final_history,
+};
 use crate::sockets::{Listeners, bind_listeners, create_control_request, create_node_requests};
 use crate::trace::{MachineTrace, TraceCollector, remove_trace_files};
 use crate::{LifecyclePhase, NetworkClock, State, Supervisor, control, retention};
@@ -192,9 +194,16 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     let is_new_instance = stored_settings.instance_id.is_some()
         && addresses.settings.instance_id != stored_settings.instance_id;
     record_beacon_continuity(data_dir, &addresses.settings, is_new_instance, &mut history)?;
+    let (found_unclean_stop, empty_nodes) = (history.lacks_clean_stop, history.empty_nodes.clone());
     record_launch(data_dir, &addresses.settings, &mut history)?;
     let address_book = addresses.create_descriptor(&plan.lasting).build_address_book();
-    retention::create_index(data_dir, &addresses.settings)?;
+    if let Err(error) = retention::create_index(data_dir, &addresses.settings) {
+        (history.lacks_clean_stop, history.empty_nodes) = (found_unclean_stop, empty_nodes);
+        if let Err(error) = store_final_history(data_dir, &mut history) {
+            tracing::error!("{error:#}");
+        }
+        return Err(error);
+    }
     let marker_id = history.marker.as_ref().expect("`record_launch` has created it").get_id();
     let state = State {
         retention: retention::RetentionFloors::read_from(data_dir, &addresses.settings.scenario)?,
@@ -206,6 +215,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
         nodes: BTreeMap::new(),
         links: MachineLinks::new(&addresses.settings),
         fault_log: VecDeque::new(),
+        found_unclean_stop,
         has_observed_launch: false,
         is_history_stored: false,
         stored_descriptor: None,

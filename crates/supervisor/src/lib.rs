@@ -100,6 +100,8 @@ struct State {
     fault_log: VecDeque<FaultRecord>,
     /// Whether this process has had a plan before the network became ready. Otherwise `fault_log` may lack faults.
     has_observed_launch: bool,
+    /// `MachineHistory::lacks_clean_stop` before this launch.
+    found_unclean_stop: bool,
     is_history_stored: bool,
     /// The contents of `network.json`, to skip writes that change nothing.
     stored_descriptor: Option<NetworkDescriptor>,

@@ -117,8 +117,16 @@ pub(crate) fn record_beacon_continuity(
     Ok(())
 }
 
+/// Call it while no node runs.
+pub(crate) fn store_final_history(data_dir: &DataDir, history: &mut MachineHistory) -> Result<()> {
+    remove_file(&data_dir.get_reserve_path())?;
+    // Then a backup from before the stop, which is restored over the directory, has to create its marker again.
+    history.renew_marker(data_dir, 0)
+}
+
 impl Supervisor {
-    /// Stores the history after all nodes have exited. `is_clean` is false if the launch was not completed.
+    /// Stores the history after all nodes have exited. If the launch was not completed, `is_clean` is false, and the
+    /// stop is as clean as the previous one.
     pub(crate) fn record_stop(&self, state: &mut State, is_clean: bool) -> Result<()> {
         let data_dir = &self.environment.data_dir;
         let lacks_log = |node: &Peer| {
@@ -126,7 +134,7 @@ impl Supervisor {
             !matches!(node, Peer::Operator(_)) && matches!(log_path.try_exists(), Ok(false))
         };
         let mut history = state.collect_history();
-        history.lacks_clean_stop &= !is_clean;
+        history.lacks_clean_stop = !is_clean && state.found_unclean_stop;
         history.empty_nodes = state.nodes.keys().copied().filter(lacks_log).collect();
         // A single machine has all certificates, which show the same.
         for (identity, node) in state.nodes.iter().filter(|_| self.has_other_machines()) {
@@ -134,9 +142,7 @@ impl Supervisor {
             history.last_votes.extend(get_validator_index(*identity).map(|index| (index, min_vote)));
         }
         self.environment.lock.check_held()?;
-        remove_file(&data_dir.get_reserve_path())?;
-        // Then a backup from before the stop, which is restored over the directory, has to create its marker again.
-        history.renew_marker(data_dir, 0)?;
+        store_final_history(data_dir, &mut history)?;
         state.history = history;
         Ok(())
     }
