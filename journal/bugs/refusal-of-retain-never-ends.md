@@ -3,7 +3,7 @@
 **Found by** a model tester, in the unreleased [bound on the directory](retain-is-exceeded-without-a-bound.md).
 
 **Symptom.** With over 1 MiB of pending draws, from a beacon outage or on a distant round, every write got 503 once the directory had twice its size. So ordering waited on the beacon.
-With `retain = "32MiB"`, one write of 15 MB had the same effect for minutes.
+With `retain = "32MiB"`, one write of 15 MB had the same effect for minutes. So had, for good, checkpoints with 60,000 rounds.
 
 **Cause.** The bound counted all files, whatever kept them. Pending draws fail the audit before a removal. The last sealed segment always stays, and only further writes end the next one.
 

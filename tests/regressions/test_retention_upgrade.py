@@ -12,6 +12,7 @@ import pytest
 from harness.conditions import require_setup, wait_until
 from harness.copies import assert_launch_is_refused
 from harness.processes import REPOSITORY, run_process
+from harness.records import BET
 from harness.retention import flip_bit, read_prefix_heights, read_records, wait_for_removal_step, write_until
 
 FIXTURE = REPOSITORY / "crates/cli/tests/fixtures/release-0.5.0/retain"
@@ -256,6 +257,23 @@ def test_read_error_of_the_archive_loses_no_key(stored_network):
     records = [{name: RECORDS[0][name] for name in ("kind", "key", "data")}]
     assert stored_network.retry_write().status == 200
     assert stored_network.write_records(records, write["idempotency_key"]).body == write["receipt"]
+
+
+def test_gateways_find_the_archive_after_a_rename(stored_network):
+    stored_network.assert_launch()
+    stored_network.directory = stored_network.directory.rename(stored_network.directory.with_name("renamed"))
+    stored_network.restart_gateway(gateways=[0, 1], disk="wipe")
+    check_records(stored_network)
+
+
+def test_copy_with_a_longer_window_refuses_the_retry_of_a_forgotten_key(create_network):
+    copy = create_network("copy")
+    scenario = copy.write_scenario('retain = "32MiB"\nretry_window = "1h"\n')
+    copy.assert_launch("--from", FIXTURE / "network.snapshot", *scenario)
+    require_setup(copy.retry_write().status == 200, "the copy saves no write")
+    headers = {"Idempotency-Key": "forgotten", "Wildgate-Retry-Age": "1800000"}
+    response = copy.call_node("/v1/records", {"records": [BET]}, headers=headers)
+    assert (response.status, response.body.get("code")) == (422, "retry_window_expired")
 
 
 @pytest.mark.open_bug("the archive has no second copy")

@@ -24,8 +24,6 @@ pub struct NodeFaults {
     pub retention: wildgate_types::Retention,
     /// Only for a gateway. Ascending.
     pub kept_draws: Vec<wildgate_types::KeptDraw>,
-    /// Only for a gateway: the copies of the records below `Retention::first_shard_height`.
-    pub archive_dirs: Vec<std::path::PathBuf>,
 }
 
 /// Applies to what the node sends. A two-way partition is set on both sides.

@@ -1,9 +1,7 @@
 //! Keeps the `KeyFiles` complete while this gateway holds the write lease: from the log up to its lease fence, and
 //! then from receipts. A standby follows the log, so that little is left to index when it takes the lease.
 
-use std::fs::File;
-use std::os::fd::AsRawFd as _;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -40,7 +38,7 @@ pub(crate) struct Indexer {
     gateway: Arc<Gateway>,
     directory: PathBuf,
     /// It has the hashes of the removed keys.
-    network_dir: File,
+    network_dir: DataDir,
     /// Saved writes that the `WriteTable` still holds. They outlive a failed update.
     update: IndexUpdate,
     /// The tenure of `update`, and of the writes in the `WriteTable`.
@@ -50,7 +48,7 @@ pub(crate) struct Indexer {
 }
 
 impl Indexer {
-    pub fn new(gateway: Arc<Gateway>, directory: PathBuf, network_dir: File) -> Self {
+    pub fn new(gateway: Arc<Gateway>, directory: PathBuf, network_dir: DataDir) -> Self {
         Self {
             gateway,
             directory,
@@ -90,9 +88,7 @@ impl Indexer {
 
     /// Gives the table the hashes of the keys below the present floor.
     async fn load_expired_keys(&self) -> anyhow::Result<()> {
-        let network_dir =
-            DataDir::new(Path::new(&format!("/proc/self/fd/{}", self.network_dir.as_raw_fd())))?;
-        let gateway = self.gateway.clone();
+        let (gateway, network_dir) = (self.gateway.clone(), self.network_dir.clone());
         let retention = gateway.chain_index.read_retained().retention;
         if gateway.writes.table.get_expiry_height() == retention.first_height {
             return Ok(());

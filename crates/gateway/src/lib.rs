@@ -104,7 +104,8 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
         context;
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     let network_dir = context.network_dir.context("the node has not opened the network's directory")?;
-    let (mut access, index_dirs) = (config.http_access.clone(), (config.data_dir.clone(), network_dir));
+    let (mut access, index_dirs) =
+        (config.http_access.clone(), (config.data_dir.clone(), network_dir.clone()));
     if config.trusted_validator.is_some() {
         access.max_connection_count /= trusted::DESCRIPTORS_PER_CLIENT;
     }
@@ -118,7 +119,7 @@ async fn serve_as_gateway(context: NodeContext) -> anyhow::Result<()> {
     let (retention, log_maintenance) =
         (faults.borrow().retention, Maintenance::new(&config, committee.clone(), faults.clone()));
     let restored = history::restore_log(&config, &committee, retention, &http_listener).await?;
-    restored.0.open_archive(&faults.borrow().archive_dirs)?;
+    restored.0.open_archive(&network_dir)?;
     let request_faults = RequestFaults::new(&config, faults.clone(), recorder, ActivityLog::new())?;
     let crash_height = trace_config.crash_height;
     let gateway = start_gateway(
@@ -333,7 +334,7 @@ async fn run_tasks(
     listener: TcpListener,
     http_runtimes: Vec<Handle>,
     access: HttpAccess,
-    (index_dir, network_dir): (PathBuf, std::fs::File),
+    (index_dir, network_dir): (PathBuf, wildgate_directory::data_dir::DataDir),
 ) -> anyhow::Result<()> {
     let mut tasks = JoinSet::new();
 

@@ -4,9 +4,7 @@
 //! disk, and reads stay current while the disk is full. Whatever a crash loses is fetched again.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::fs::File;
 use std::io::ErrorKind;
-use std::os::fd::AsRawFd as _;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
@@ -14,7 +12,7 @@ use anyhow::Context as _;
 use parking_lot::{Mutex, RwLock};
 use wildgate_checkpoint::{MaintainedLog, RestoredChain, open_log};
 use wildgate_client::Commit;
-use wildgate_directory::data_dir::ignore_not_found;
+use wildgate_directory::data_dir::DataDir;
 use wildgate_node::node_process::StorageDamage;
 use wildgate_storage::{Archive, LOG_FILE_NAME, Log, LogReader, SharedLog, StorageError};
 use wildgate_types::{
@@ -41,7 +39,7 @@ pub(crate) struct LocalLog {
     /// again, because release 0.3.0 also stored them for valid batches.
     placeholder_heights: Mutex<BTreeSet<Height>>,
     /// With the handles that keep its paths valid if the data directory is renamed.
-    archive: OnceLock<(Archive, Vec<File>)>,
+    archive: OnceLock<Archive>,
 }
 
 fn has_placeholder(payloads: &[StoredPayload]) -> bool {
@@ -81,21 +79,13 @@ impl LocalLog {
     }
 
     /// Makes the records without shards readable. An absent directory is an empty copy.
-    pub fn open_archive(&self, directories: &[PathBuf]) -> anyhow::Result<()> {
-        let mut handles = Vec::new();
-        for path in directories {
-            handles
-                .extend(ignore_not_found(File::open(path)).with_context(|| format!("cannot open {path:?}"))?);
-        }
-        let paths = Vec::from_iter(
-            handles.iter().map(|handle| format!("/proc/self/fd/{}", handle.as_raw_fd()).into()),
-        );
-        _ = self.archive.set((Archive::open(&paths, self.network_id)?, handles));
+    pub fn open_archive(&self, network_dir: &DataDir) -> anyhow::Result<()> {
+        _ = self.archive.set(Archive::open(&network_dir.get_archive_dirs(), self.network_id)?);
         Ok(())
     }
 
     fn find_archive(&self, height: Height) -> Option<&Archive> {
-        Some(&self.archive.get()?.0).filter(|archive| archive.covers_height(height))
+        self.archive.get().filter(|archive| archive.covers_height(height))
     }
 
     /// `None` if no copy is intact. After an error one may be.

@@ -51,8 +51,8 @@ pub type RoleFuture = std::pin::Pin<Box<dyn Future<Output = anyhow::Result<()>> 
 pub struct NodeContext {
     pub config: NodeConfig,
     pub committee: Arc<Committee>,
-    /// The network's data directory, for a gateway.
-    pub network_dir: Option<std::fs::File>,
+    /// The network's data directory, for a gateway. The path follows a rename.
+    pub network_dir: Option<wildgate_directory::data_dir::DataDir>,
     /// Bound by the supervisor. Gateways accept no peer connections and ignore theirs.
     pub peer_listener: TcpListener,
     pub http_listener: TcpListener,

@@ -30,7 +30,7 @@ use wildgate_directives::NodeFaults;
 use wildgate_directory::ConfirmedBlock;
 use wildgate_directory::confirmation_file::ConfirmationFile;
 use wildgate_directory::data_dir::DataDir;
-use wildgate_directory::working_directory::{enter_directory, expand_working_directory};
+use wildgate_directory::working_directory::{enter_directory, expand_working_directory, pin_directory};
 use wildgate_types::{Committee, Peer};
 
 use crate::app_recorder::AppCounters;
@@ -234,7 +234,8 @@ async fn serve_role(
         _ => None,
     };
     let is_gateway = matches!(config.identity, Peer::Producer(_));
-    let network_dir = is_gateway.then(|| std::fs::File::open(network_dir.get_path())).transpose()?;
+    let network_dir =
+        is_gateway.then(|| DataDir::new(&pin_directory(network_dir.get_path())?)).transpose()?;
     config.data_dir = enter_directory(&config.data_dir)?;
     let (fault_sender, faults) = watch::channel(faults);
     let (report, reports) = watch::channel(NodeReport::default());

@@ -342,7 +342,6 @@ impl Supervisor {
             effects.faults.retention = state.retention.retention;
             if role == Role::Gateway {
                 effects.faults.kept_draws.clone_from(&state.retention.kept_draws);
-                effects.faults.archive_dirs.clone_from(&state.retention.archive_dirs);
             }
             let mut losses = Vec::new();
             if role == Role::Validator {

@@ -74,7 +74,7 @@ impl RemovedKeys {
         keys.with_context(|| format!("cannot decode {}", data_dir.get_retention_dir().join(name).display()))
     }
 
-    fn decode_keys(bytes: &[u8]) -> io::Result<Self> {
+    pub(crate) fn decode_keys(bytes: &[u8]) -> io::Result<Self> {
         if let Some(content) = bytes.strip_prefix(MAGIC) {
             return borsh::from_slice(content);
         }

@@ -19,7 +19,7 @@ use crate::descriptor::NetworkDescriptor;
 use crate::history::MachineHistory;
 use crate::network_options::NetworkOptions;
 use crate::rendezvous::RendezvousFile;
-use crate::retention::{AuditedPrefix, RetentionIndex, read_retention_file, write_retention_file};
+use crate::retention::{AuditedPrefix, RemovedKeys, RetentionIndex, read_retention_file};
 use crate::role::Role;
 use crate::settings::Settings;
 
@@ -189,12 +189,12 @@ impl SnapshotManifest {
         RetentionIndex::create_directory(data_dir)?;
         self.audited_prefixes.iter().flatten().try_for_each(|prefix| prefix.write_to(data_dir))?;
         let index = RetentionIndex::new(copy_id, self.list_prefix_heights().collect());
-        if let Some(FileContent(content)) = &self.removed_keys {
-            write_retention_file(
-                data_dir,
-                &AuditedPrefix::build_key_name(index.get_audited_height()),
-                content,
-            )?;
+        if index.get_audited_height() > Height(0) {
+            let content = self.removed_keys.as_ref().map(|FileContent(content)| content.as_slice());
+            let mut keys = content.map(RemovedKeys::decode_keys).transpose()?.unwrap_or_default();
+            // Release 0.5.0 stored none, and the copy can have another one.
+            keys.retry_window_s.get_or_insert(self.scenario.get_retry_window().as_secs() as u32);
+            keys.write_to(data_dir, index.get_audited_height())?;
         }
         index.write_to(data_dir)
     }

@@ -8,7 +8,6 @@ mod plan;
 mod usage;
 
 use std::os::unix::process::CommandExt as _;
-use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
@@ -54,7 +53,6 @@ const BACKLOG_CAUSE: &str = "the writes outpace the removal, or the retry window
 pub(crate) struct RetentionFloors {
     pub retention: Retention,
     pub kept_draws: Vec<KeptDraw>,
-    pub archive_dirs: Vec<PathBuf>,
     first_shard_position: Position,
     excess_cause: Option<String>,
     has_failed_audit: bool,
@@ -81,12 +79,6 @@ impl RetentionFloors {
         };
         Ok(Self {
             retention,
-            // The supervisor's path of its directory is valid only in its own process.
-            archive_dirs: data_dir
-                .get_archive_dirs()
-                .iter()
-                .filter_map(|path| path.canonicalize().ok())
-                .collect(),
             first_shard_position: get_end(&prefix),
             kept_draws: prefix.map(|prefix| prefix.kept_draws).unwrap_or_default(),
             excess_cause: None,
