@@ -9,7 +9,7 @@ from harness.conditions import require_setup, wait_until
 from harness.disks import Ext4Image, mount_tmpfs
 from harness.fleet import Fleet, format_loopback_host
 from harness.network import Network
-from harness.processes import REPOSITORY, BINARY, run_process, run_tool
+from harness.processes import BINARY, REPOSITORY, run_process, run_tool
 from harness.records import build_bet
 
 
