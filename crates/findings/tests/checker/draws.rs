@@ -503,3 +503,15 @@ fn one_finding_stands_for_the_needless_allow_late_of_further_keys() {
         [(Suspected, NeedlessAllowLate, vec![])]
     );
 }
+
+#[test]
+fn two_timely_draws_of_one_operation_are_only_suspected_if_both_are_used() {
+    for (is_first_used, level) in [(true, Suspected), (false, Proven)] {
+        let mut trace = Trace::new();
+        (trace.has_periodic_rounds, trace.operation) = (false, Some("deal"));
+        trace.save_record(create_draw("a", 1));
+        trace.save_record(create_draw("b", 2));
+        (u64::from(!is_first_used)..2).for_each(|position| trace.read_outcome(position));
+        assert_eq!(trace.finish_app(), list_redraw(level));
+    }
+}

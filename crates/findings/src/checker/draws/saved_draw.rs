@@ -262,7 +262,10 @@ impl SavedDraw {
     ) -> Option<OpenFact> {
         let Successor { record: second, arrival, earliest_us, overdue_us, .. } = successor;
         if self.record.shares_operation(&second.write.operation) == Some(true) {
-            return Some(None);
+            let is_used = self.has_outcome || self.get_details().waits.open_count > 0;
+            let open_fact =
+                "whether its operation needs both draws, since the first was not overdue and is still used";
+            return Some((is_used && earliest_us < overdue_us).then_some(open_fact));
         }
         let (waits, context) = (&self.get_details().waits, report.context);
         let last_end = waits.get_last_end();
