@@ -5,7 +5,7 @@ import os
 
 from harness.conditions import require_setup, wait_until
 from harness.records import build_bet, build_draw
-from harness.retention import SHORT_WINDOW, get_floor, wait_for_removal_step
+from harness.retention import SHORT_WINDOW, get_floor, wait_for_removal_step, write_until
 
 SCENARIO = f'retain = "20MiB"\nbeacon_period = "1s"\n{SHORT_WINDOW}'
 # With 20 MiB, the limit is 84 MiB. The nodes store each byte of these records at least three times.
@@ -65,3 +65,13 @@ def test_one_large_write_stops_no_later_write(start_network):
     network = start_network('data_shards = 1\nretain = "42MiB"\nretry_window = "1s"\n', 16)
     network.save_records([build_large_bet() for _ in range(19)])
     assert_writes_are_saved(network)
+
+
+def test_unreadable_log_of_one_validator_does_not_keep_the_floor(start_network):
+    network = start_network(SCENARIO)
+    network.inject_fault("crash", validators=[3])
+    path = network.directory / "validators/3/chain.log"
+    path.unlink()
+    path.symlink_to(path.name)
+    write_until(network, lambda: get_floor(network) or network.get_state()["retention"]["excess_cause"])
+    assert wait_until(lambda: get_floor(network), 60), network.get_state()["retention"]["excess_cause"]

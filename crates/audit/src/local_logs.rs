@@ -103,7 +103,8 @@ impl LocalLogs {
         let (deadline, note_count) = (Instant::now() + PROOF_TIMEOUT, notes.len());
         loop {
             let is_last_attempt = Instant::now() >= deadline;
-            let mut logs = Self::open_snapshots(committee, data_dir, descriptor, hostile_validators, notes)?;
+            let mut logs =
+                Self::open_snapshots(committee, data_dir, descriptor, hostile_validators, notes, 0)?;
             let was_empty = |head: &&Head| history.was_node_empty(head.owner);
             if let Some(Head { owner, .. }) =
                 logs.heads.iter().max_by_key(|head| (head.height, !was_empty(head))).filter(was_empty)
@@ -232,22 +233,28 @@ impl LocalLogs {
         height
     }
 
+    /// The logs of up to `max_unreadable_count` validators may fail to open.
     pub fn open_snapshots(
         committee: &Arc<Committee>,
         data_dir: &DataDir,
         descriptor: &NetworkDescriptor,
         hostile_validators: &[ValidatorIndex],
         notes: &mut Vec<String>,
+        max_unreadable_count: usize,
     ) -> Result<Self, AuditError> {
         let gateways = descriptor.gateways.iter().map(|gateway| Peer::Producer(ProducerId(gateway.index)));
         let owners: Vec<_> = committee.list_validators().map(Peer::Validator).chain(gateways).collect();
-        let mut logs = Vec::new();
+        let (mut logs, mut errors) = (Vec::new(), Vec::new());
         for result in owners.par_iter().map(|&owner| open_log(committee, data_dir, owner)).collect::<Vec<_>>()
         {
-            match result? {
-                Ok(log) => logs.push(log),
-                Err(note) => notes.push(note),
+            match result {
+                Ok(Ok(log)) => logs.push(log),
+                Ok(Err(note)) => notes.push(note),
+                Err(error) => errors.push(error),
             }
+        }
+        if errors.len() > max_unreadable_count {
+            return Err(errors.swap_remove(0));
         }
         notes.extend(logs.iter().filter_map(describe_damage));
 

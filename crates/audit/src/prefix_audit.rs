@@ -1,6 +1,7 @@
 //! Audits the heights that `retain` removes next, and stores the prefix from which later audits continue.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, anyhow, bail};
 use wildgate_control::retention::{AuditedPrefix, PrefixRequest, RetentionIndex};
@@ -51,9 +52,12 @@ fn extend_prefix(data_dir: &DataDir, request: PrefixRequest) -> Result<Height, A
     let (descriptor, index) =
         (NetworkDescriptor::read_from(data_dir.get_path())?, RetentionIndex::read_from(data_dir)?);
     // The launch has verified the keys.
-    let (committee, notes) = (Committee::new(data_dir.read_genesis()?)?.into(), &mut Vec::new());
+    let (committee, notes) = (Arc::new(Committee::new(data_dir.read_genesis()?)?), &mut Vec::new());
     let hostile = list_hostile_validators(&descriptor, notes);
-    let logs = LocalLogs::open_snapshots(&committee, data_dir, &descriptor, &hostile, notes)?;
+    // The network goes on without that many disks, and so must the removal.
+    let max_unreadable_count = committee.get_fault_limit();
+    let logs =
+        LocalLogs::open_snapshots(&committee, data_dir, &descriptor, &hostile, notes, max_unreadable_count)?;
     let mut prefix = Prefix::read_from(data_dir, index.get_audited_height())?;
     if prefix.totals.launch.start_height != launch_height {
         prefix.totals.launch = LaunchTotals::default();
