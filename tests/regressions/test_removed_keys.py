@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import signal
 import socket
 import time
 import uuid
@@ -12,6 +13,7 @@ import pytest
 import wildgate
 from harness.conditions import require_setup, wait_until
 from harness.connections import build_write_head, parse_address, read_message
+from harness.processes import send_signal
 from harness.records import BET, build_bet
 
 SCENARIO = 'data_shards = 2\nretain = "20MiB"\nretry_window = "1s"\n'
@@ -172,3 +174,18 @@ def test_submit_does_not_advise_the_repeat_of_a_removed_write(start_network):
         True,
         False,
     )
+
+
+def test_first_attempt_is_not_saved_after_its_retry_was_refused(stack, start_network):
+    network = start_network('gateways = 2\nretain = "1GB"\nretry_window = "1s"\n')
+    network.retry_write().require_body()
+    pid = network.get_pid(index=1)
+    send_signal([pid], signal.SIGSTOP)
+    stack.callback(send_signal, [pid], signal.SIGCONT)
+    connection = stack.enter_context(socket.create_connection(parse_address(network.get_url(index=1)), 60))
+    connection.sendall(build_write_head(BODY, "Idempotency-Key: bet\r\n") + BODY)
+    time.sleep(1.1)
+    assert_expired(send_retry(network, "bet", {"Wildgate-Retry-Age": "1100"}))
+    send_signal([pid], signal.SIGCONT)
+    assert read_message(stack.enter_context(connection.makefile("rb")))[9:12] == b"503"
+    assert network.get_status()["record_count"] == 1

@@ -47,8 +47,11 @@ impl AttemptAge {
     }
 
     /// Call it after a lookup has not found the key. `retry_window_s` is the one in force.
+    ///
+    /// Once an attempt has got 422, no earlier one passes, so a read of the log then shows the write's outcome.
     pub fn check_new_key(
         self,
+        now_us: u64,
         retry_window_s: Option<u32>,
         horizon: Option<KeyHorizon>,
     ) -> Result<(), Problem> {
@@ -60,17 +63,18 @@ impl AttemptAge {
             Duration::from_micros(horizon.time_us) + retry_age.unwrap_or(window)
                 > Duration::from_micros(self.arrival_us) + window + Retention::compute_retry_margin(window)
         });
+        let exceeds_window = |age| retry_window_s.is_some_and(|limit| age > convert_window(limit));
+        let wait = Duration::from_micros(now_us.saturating_sub(self.arrival_us));
         match retry_age {
-            Some(age)
-                if is_beyond_horizon || retry_window_s.is_some_and(|limit| age > convert_window(limit)) =>
-            {
-                Err(create_expired_key(format!(
-                    "the first attempt preceded this one by {} ms, so its key may have expired; read the log to learn whether the write was saved",
-                    age.as_millis()
-                )))
-            }
+            Some(age) if is_beyond_horizon || exceeds_window(age) => Err(create_expired_key(format!(
+                "the first attempt preceded this one by {} ms, so its key may have expired; read the log to learn whether the write was saved",
+                age.as_millis()
+            ))),
             None if is_beyond_horizon => Err(Problem::create_unavailable(
                 "this attempt reached the gateway over a quarter of retry_window_s ago, so its key may have expired",
+            )),
+            _ if exceeds_window(retry_age.unwrap_or_default() + wait) => Err(Problem::create_unavailable(
+                "retry_window_s has ended while this attempt waited in the gateway",
             )),
             _ => Ok(()),
         }
@@ -105,7 +109,8 @@ mod tests {
                 retry_age_ms: has_header.then_some(age_ms),
             };
             let horizon = KeyHorizon { time_us: horizon_ms * 1_000, retry_window_s: earlier_window_s };
-            let is_admitted = attempt.check_new_key(Some(window_s), Some(horizon)).is_ok();
+            let is_admitted =
+                attempt.check_new_key(attempt.arrival_us, Some(window_s), Some(horizon)).is_ok();
             assert!(!is_admitted || first_time_ms + lifetime_ms >= horizon_ms, "{horizon:?}, {age_ms} ms");
             admission_count += usize::from(is_admitted);
         }
@@ -113,7 +118,27 @@ mod tests {
     }
 
     #[test]
-    fn wait_alone_refuses_nothing_while_no_key_is_forgotten() {
-        assert!(AttemptAge::default().check_new_key(Some(1), None).is_ok());
+    fn wait_within_the_window_refuses_nothing_while_no_key_is_forgotten() {
+        assert!(AttemptAge::default().check_new_key(1_000_000, Some(1), None).is_ok());
+    }
+
+    #[test]
+    fn no_earlier_attempt_is_admitted_after_a_retry_was_refused_for_its_age() {
+        let (mut rng, mut refusal_count) = (StdRng::seed_from_u64(1), 0);
+        let create_attempt = |age_ms: u64| AttemptAge {
+            arrival_us: age_ms * 1_000,
+            retry_age_ms: Some(age_ms).filter(|&age_ms| age_ms > 0),
+        };
+        for _ in 0..20_000 {
+            let (window_s, age_ms) = (Some(rng.random_range(1..4)), rng.random_range(1..6_000));
+            let earlier = create_attempt(if rng.random() { 0 } else { rng.random_range(0..age_ms) });
+            let refusal_us = age_ms * 1_000 + rng.random_range(0..1_000_000);
+            let result = create_attempt(age_ms).check_new_key(refusal_us, window_s, None);
+            if result.is_err_and(|problem| problem.status == 422) {
+                assert!(earlier.check_new_key(refusal_us, window_s, None).is_err(), "age_ms={age_ms}");
+                refusal_count += 1;
+            }
+        }
+        assert!(refusal_count > 2_000, "refusal_count={refusal_count}");
     }
 }

@@ -43,7 +43,7 @@ impl ExpiredKeys {
             Some(position) => Err(create_expired_key(format!(
                 "a request with this Idempotency-Key was saved at position {position}, which `retain` has removed"
             ))),
-            None => age.check_new_key(retry_window_s, self.horizon),
+            None => age.check_new_key(get_monotonic_time_us(), retry_window_s, self.horizon),
         }
     }
 }
