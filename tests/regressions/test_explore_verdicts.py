@@ -199,3 +199,13 @@ if 504 in save_bet():
 """
     exit_code, report = explore_app(source, *SHORT_SEARCH)
     assert (exit_code, [failure["status"] for failure in report["failures"]]) == (3, ["not_reproduced"])
+
+
+def test_other_failure_in_the_replay_of_a_timeout_counts(explore_app):
+    source = """
+save_bet()
+if has_fault("drop_request"):
+    sys.exit("timed out" if count_run() == 1 else "FAIL: charged twice")
+"""
+    exit_code, report = explore_app(source, *SHORT_SEARCH)
+    assert (exit_code, report["failures"][0]["message"]) == (4, "FAIL: charged twice")

@@ -2,6 +2,8 @@
 //!
 //! A failure is `reproduced` only after a run alone has had it, and `timeout` only if it certainly is one.
 
+use std::cell::RefCell;
+
 use anyhow::Result;
 use futures::future::join_all;
 use tokio::time::Instant;
@@ -14,7 +16,7 @@ use crate::progress::Progress;
 use crate::run_result::RunResult;
 use crate::runner::{RunOptions, Runner};
 use crate::schedule::Schedule;
-use crate::search::{FailureGroup, run_until};
+use crate::search::{FailureGroup, group_failures, run_until};
 use crate::simplify::{list_simplifications, list_single_selections};
 
 const CONFIRMATION_COUNT: usize = 3;
@@ -127,9 +129,11 @@ pub async fn shrink_groups(
         }
         remaining_count -= selected.len();
         progress.start_step("failures to replay and shrink", selected.len());
+        let other_results = &RefCell::default();
         run_until(deadline, interruption, async |stop| {
             join_all(selected.iter_mut().map(async |failure| {
-                if let Err(error) = (Shrinker { runner, stop, failure }).shrink_failure().await {
+                if let Err(error) = (Shrinker { runner, stop, failure, other_results }).shrink_failure().await
+                {
                     progress.print_line(format_args!("a failure is not shrunk further: {error:#}"));
                 }
                 progress.advance_step();
@@ -147,6 +151,12 @@ pub async fn shrink_groups(
                 failures.push(failure);
             }
         }
+        for group in group_failures(other_results.take()) {
+            let is_known = failures.iter().chain(&pending).any(|failure| failure.group == group.group);
+            if !is_known && !group.group.may_be_timeout() {
+                pending.push(ShrunkFailure::new(group));
+            }
+        }
     }
     failures.extend(pending);
     failures
@@ -156,6 +166,8 @@ struct Shrinker<'a> {
     runner: &'a Runner,
     stop: &'a CancellationToken,
     failure: &'a mut ShrunkFailure,
+    /// The replays of timeouts that have another failure, which counts even if the timeout does not.
+    other_results: &'a RefCell<Vec<RunResult>>,
 }
 
 /// Returns `Ok(None)` from the enclosing function if the runs were stopped.
@@ -263,6 +275,12 @@ impl Shrinker<'_> {
     ) -> Result<Option<Vec<RunResult>>> {
         let options = RunOptions { test: self.failure.test.as_deref(), is_alone };
         let mut results = finish_runs!(self.runner.run_schedules(schedules, options, self.stop));
+        // A selected test may fail only because it needs the tests before it.
+        if self.failure.group.may_be_timeout() && options.test.is_none() {
+            let has_other_failure =
+                |result: &&RunResult| result.failures.iter().any(|failure| !failure.group.may_be_timeout());
+            self.other_results.borrow_mut().extend(results.iter().filter(has_other_failure).cloned());
+        }
         results.retain(|result| result.find_failure(&self.failure.group).is_some());
         Ok(Some(results))
     }
