@@ -89,7 +89,16 @@ def check_plain_reads():
     assert len(read_pages("plain/wallet")) == 3
 
 
+def check_operation_with_two_writes():
+    """From "Finding bugs": every request of one action has its `Wildgate-Operation`."""
+    records = [{"kind": "debit", "key": "wallet/ana", "data": 500}, {"kind": "bet", "key": "action", "data": 500}]
+    with ThreadPoolExecutor() as executor:
+        writes = [executor.submit(submit_record, record, record["key"], "hand-81/bet/ana") for record in records]
+    assert [write.result()[0] for write in writes] == [200, 200]
+
+
 check_checkpoint()
 check_claims()
 check_plain_claims()
 check_plain_reads()
+check_operation_with_two_writes()
