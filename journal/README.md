@@ -116,6 +116,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [shared-scans](shared-scans.md): Serving thousands of filtered streams from one pass over the log
 - [freshness](freshness.md): How a restarted validator proves that it has every confirmed record
 - [load-shedding](load-shedding.md): Refusing writes under overload
+- [cost-of-a-refusal](cost-of-a-refusal.md): Where the goodput of an overloaded core went
 - [queue-limit](queue-limit.md): Why the limit on the backlog became a limit on the queue behind the window
 - [cost-of-durability-fixes](cost-of-durability-fixes.md): What the fixes of losses cost the main job
 - [gateway-game-load](gateway-game-load.md): The gateway under game traffic

@@ -1,7 +1,7 @@
 //! Serves one HTTP connection, which holds no buffer between its requests.
 //!
 //! hyper keeps 16 to 64 KiB per connection for as long as it owns it, so it gets a connection for one exchange at
-//! a time (`hyper_exchange`). A small write or a poll in the usual form does not need it at all (`plain_request`).
+//! a time (`hyper_exchange`). A write or a poll in the usual form does not need it at all (`plain_request`).
 
 use std::cell::RefCell;
 use std::future::{self, poll_fn};
@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Body;
-use axum::http::{Method, Request, StatusCode};
+use axum::http::{HeaderValue, Method, Request, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -26,15 +26,16 @@ use crate::arrival::InputTimes;
 use crate::budget::ResponseBudget;
 use crate::disconnect::{DisconnectDetector, ResponseStage};
 use crate::hyper_exchange::{
-    ExchangeInput, ReportInput, has_unsent_bytes, serve_exchange, wait_for_transmission,
+    ExchangeInput, ReportInput, has_unsent_bytes, serve_exchange, shut_down_stream, wait_for_transmission,
 };
 use crate::intake::{record_socket_wait, sample_socket_wait};
 use crate::plain_request::{PlainRequest, encode_response, is_small_response, parse_plain_request};
 use crate::stall::StallDetector;
 use crate::truncation::Truncation;
+use crate::upload::Upload;
 use crate::waiting_writes::report_waiting_writes;
 
-/// Bounds a request's headers, a plain request, and the read buffer of an exchange.
+/// Bounds a request's headers, a plain request without an `Upload`, and the read buffer of an exchange.
 pub(crate) const MAX_CONNECTION_BUFFER_BYTES: usize = 32 << 10;
 /// For the next request's headers, and for a client that reads nothing. It exceeds the 90 s for which
 /// common clients pool a connection, so that a close does not race with a write.
@@ -43,6 +44,9 @@ pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const PLAIN_BODY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds the kernel's memory for a client that reads nothing. It would otherwise take 4 MiB.
 const MAX_UNSENT_SOCKET_BYTES: u32 = 128 << 10;
+
+/// The first read of a request that follows an `Upload`. It has the headers, and copies little of a body that is then refused.
+const UPLOAD_HEAD_BYTES: usize = 2 << 10;
 
 const PLACEHOLDER_REQUEST: &[u8] = b"GET / HTTP/1.1\r\n\r\n";
 
@@ -108,6 +112,7 @@ pub(crate) async fn serve_connection<Answer: Future<Output = Response>>(
         disconnect: DisconnectDetector::default(),
         budget: None,
         idle_start_time: None,
+        expects_upload: false,
     };
     if !connection.input.is_empty() {
         socket_wait.into_iter().for_each(record_socket_wait);
@@ -165,6 +170,8 @@ struct Connection<'a> {
     budget: Option<ResponseBudget>,
     /// While a server with a write route waits for a request. A pipelined one has not waited for the thread before that.
     idle_start_time: Option<Instant>,
+    /// The last plain request had an `Upload`.
+    expects_upload: bool,
 }
 
 impl Connection<'_> {
@@ -188,11 +195,9 @@ impl Connection<'_> {
         };
         let mut large_response = None;
         while let Some(path) = plain_path {
-            let (is_read, response) = match parse_plain_request(&mut self.input, path) {
-                PlainRequest::Complete(request) => {
-                    self.input_times.consume_input(self.input.len());
-                    (request.method() == Method::GET, answer(*request))
-                }
+            let (request, upload) = match parse_plain_request(&mut self.input, path) {
+                PlainRequest::Complete(request) => (request, None),
+                PlainRequest::Large(request, upload) => (request, Some(upload)),
                 PlainRequest::Partial { byte_count } => {
                     match self.read_until(byte_count, PLAIN_BODY_TIMEOUT).await? {
                         true => continue,
@@ -201,7 +206,15 @@ impl Connection<'_> {
                 }
                 PlainRequest::Other => break,
             };
-            let response = check_reset(self.wait_for_response(pin!(response), &report_input).await?)?;
+            self.input_times.consume_input(self.input.len());
+            self.expects_upload = upload.is_some();
+            let (is_read, response) = (request.method() == Method::GET, answer(*{ request }));
+            let mut response =
+                check_reset(self.wait_for_response(pin!(response), upload.as_ref(), &report_input).await?)?;
+            let has_unread_body = upload.is_some_and(|upload| !upload.is_complete());
+            if has_unread_body {
+                response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+            }
             if is_read && !is_small_response(&response) {
                 // hyper sends a response only after a request.
                 self.input.splice(..0, PLACEHOLDER_REQUEST.iter().copied());
@@ -215,6 +228,9 @@ impl Connection<'_> {
             // `write_all` alone would wait for the poller to report a new stream as writable.
             let sent_count = send(&self.stream, bytes, SendFlags::NOSIGNAL).unwrap_or(0);
             self.stream.write_all(&bytes[sent_count..]).await.map_err(|_| ConnectionEnd::Closed)?;
+            if has_unread_body {
+                return Err(Box::pin(shut_down_stream(&mut self.stream, true)).await);
+            }
             if missing_bytes > 0 {
                 return Err(ConnectionEnd::Closed);
             }
@@ -274,18 +290,24 @@ impl Connection<'_> {
     async fn wait_for_response(
         &mut self,
         mut response: Pin<&mut impl Future<Output = Response>>,
+        upload: Option<&Upload>,
         report_input: &ReportInput<'_>,
     ) -> Result<Response, ConnectionEnd> {
         let mut is_started = false;
         poll_fn(|context| {
             // A write goes on after its client has left, but its receipt must not count as delivered.
-            if std::mem::replace(&mut is_started, true) {
-                ready!(self.poll_disconnect(context, report_input))?;
-                return response.as_mut().poll(context).map(Ok);
+            let mut is_checked = std::mem::replace(&mut is_started, true);
+            if is_checked {
+                ready!(self.poll_disconnect(context, upload, report_input))?;
             }
-            let result = response.as_mut().poll(context);
-            if result.is_pending() {
-                ready!(self.poll_disconnect(context, report_input))?;
+            let mut result = response.as_mut().poll(context);
+            while let Some(upload) = upload.filter(|_| result.is_pending())
+                && upload.poll_read(context, &self.stream, &mut self.input_times).is_ready()
+            {
+                (result, is_checked) = (response.as_mut().poll(context), false);
+            }
+            if result.is_pending() && !is_checked {
+                ready!(self.poll_disconnect(context, upload, report_input))?;
             }
             result.map(Ok)
         })
@@ -295,10 +317,12 @@ impl Connection<'_> {
     fn poll_disconnect(
         &mut self,
         context: &mut Context<'_>,
+        upload: Option<&Upload>,
         report_input: &ReportInput<'_>,
     ) -> Poll<Result<(), ConnectionEnd>> {
         // The bytes of a pipelined request would hide a FIN.
-        while self.input.len() < MAX_CONNECTION_BUFFER_BYTES
+        while upload.is_none_or(Upload::is_complete)
+            && self.input.len() < MAX_CONNECTION_BUFFER_BYTES
             && matches!(self.poll_input(context), Poll::Ready(Ok(())))
         {}
         if self.input.len() >= MAX_CONNECTION_BUFFER_BYTES {
@@ -317,7 +341,8 @@ impl Connection<'_> {
                 .and_then(|time| Some(sample_socket_wait(&self.stream)?.min(time.elapsed())));
         }
         READ_BUFFER.with_borrow_mut(|buffer| {
-            let mut buffer = ReadBuf::new(buffer);
+            let is_head = self.expects_upload && self.input.is_empty();
+            let mut buffer = ReadBuf::new(if is_head { &mut buffer[..UPLOAD_HEAD_BYTES] } else { buffer });
             let Poll::Ready(result) = Pin::new(&mut self.stream).poll_read(context, &mut buffer) else {
                 if self.input.is_empty() {
                     self.input_times = InputTimes::default();

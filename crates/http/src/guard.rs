@@ -66,6 +66,20 @@ pub(crate) fn check_origin(access: &HttpAccess, headers: &HeaderMap) -> Result<(
     Err(Problem::new(StatusCode::FORBIDDEN, format!("Origin {origin:?} is not one of allowed_origins")))
 }
 
+/// hyper takes any list that ends in `chunked`, and removes only that coding (RFC 9112, section 6.1).
+pub(crate) fn check_transfer_encoding(headers: &HeaderMap) -> Result<(), Problem> {
+    let values = Vec::from_iter(headers.get_all(header::TRANSFER_ENCODING).iter().map(HeaderValue::as_bytes));
+    let value = values.join(&b", "[..]);
+    let codings = value.split(|&byte| byte == b',').filter(|coding| !coding.trim_ascii().is_empty());
+    if codings.count() <= 1 {
+        return Ok(());
+    }
+    let value = String::from_utf8_lossy(&value);
+    let detail =
+        format!("the header Transfer-Encoding is {value:?}; expected only chunked, or a Content-Length");
+    Err(Problem::new(StatusCode::NOT_IMPLEMENTED, detail))
+}
+
 pub(crate) fn check_content_encoding(headers: &HeaderMap) -> Result<(), Problem> {
     let mut encodings = headers.get_all(header::CONTENT_ENCODING).iter().map(HeaderValue::as_bytes);
     let Some(encoding) = encodings.find(|encoding| !encoding.eq_ignore_ascii_case(b"identity")) else {

@@ -267,7 +267,11 @@ async fn close_connection(
             return end.unwrap_or(ConnectionEnd::Closed);
         }
     };
-    // Closing with unread input resets the connection, and a client that is still sending would miss the response.
+    shut_down_stream(stream, has_unread_input).await
+}
+
+/// Closing with unread input resets the connection, and a client that is still sending would miss the response.
+pub(crate) async fn shut_down_stream(stream: &mut TcpStream, has_unread_input: bool) -> ConnectionEnd {
     if stream.shutdown().await.is_ok() && has_unread_input {
         let _ = timeout(LINGER_TIMEOUT, tokio::io::copy(stream, &mut tokio::io::sink())).await;
     }

@@ -19,6 +19,7 @@ mod server;
 mod stall;
 mod thread_pool;
 mod truncation;
+mod upload;
 mod waiting_writes;
 
 pub use arrival::{detect_suspensions, measure_arrival, measure_request_age};
@@ -34,4 +35,5 @@ pub use listener::get_connection_index;
 pub use metrics::{LatencyHistogram, build_metrics_response};
 pub use server::{WriteRoute, serve_http, serve_with_writes};
 pub use truncation::{Truncation, truncate_response};
+pub use upload::Upload;
 pub use waiting_writes::WaitingRequest;

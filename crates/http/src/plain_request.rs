@@ -1,4 +1,4 @@
-//! Decodes a small `POST`, or a `GET` that apps poll, and encodes its response, without a connection's state.
+//! Decodes a `POST`, or a `GET` that apps poll, and encodes its response, without a connection's state.
 //!
 //! It accepts only a form whose framing is unambiguous. hyper gets every other request, and so reports all errors.
 
@@ -13,6 +13,7 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, Request, Uri, header};
 use axum::response::Response;
 
 use crate::connection::MAX_CONNECTION_BUFFER_BYTES;
+use crate::upload::{MAX_UPLOAD_BYTES, Upload};
 use crate::waiting_writes::{ChunkMetadata, decode_chunks};
 
 /// Thousands of these reads may wait at once, and their responses are usually small.
@@ -30,6 +31,8 @@ thread_local! {
 
 pub(crate) enum PlainRequest {
     Complete(Box<Request<Body>>),
+    /// The rest of its body is still in the socket.
+    Large(Box<Request<Body>>, Upload),
     /// The headers are complete, and the whole request has `byte_count` bytes.
     Partial {
         byte_count: usize,
@@ -42,7 +45,7 @@ pub(crate) fn is_keep_alive(value: &[u8]) -> bool {
     value.eq_ignore_ascii_case(b"keep-alive")
 }
 
-/// Removes the first request from `input`, if it is a complete and plain `POST` to `path`, or a polled `GET`.
+/// Removes the first request from `input`, if it is a plain `POST` to `path` that is complete or large, or a polled `GET`.
 pub(crate) fn parse_plain_request(input: &mut Vec<u8>, path: &str) -> PlainRequest {
     // The URI, the header values and the body share it. Neither conversion copies.
     let bytes = Bytes::from(std::mem::take(input));
@@ -64,12 +67,21 @@ fn decode_request(input: &Bytes, path: &str) -> (PlainRequest, usize) {
     {
         return complete_request(&head, input, body.into(), input.len() - remainder.len());
     }
-    let byte_count = measure_body(&head, path).and_then(|body_bytes| body_bytes.checked_add(head_bytes));
-    let Some(byte_count) = byte_count.filter(|&count| count <= MAX_CONNECTION_BUFFER_BYTES) else {
+    let byte_count = measure_body(&head, path)
+        .filter(|_| head_bytes <= MAX_CONNECTION_BUFFER_BYTES)
+        .and_then(|body_bytes| body_bytes.checked_add(head_bytes));
+    let Some(byte_count) = byte_count.filter(|&count| count <= MAX_UPLOAD_BYTES) else {
         return (PlainRequest::Other, 0);
     };
     if input.len() < byte_count {
-        return (PlainRequest::Partial { byte_count }, 0);
+        if byte_count <= MAX_CONNECTION_BUFFER_BYTES {
+            return (PlainRequest::Partial { byte_count }, 0);
+        }
+        let Some(mut request) = build_request(&head, Bytes::new(), |part| input.slice_ref(part)) else {
+            return (PlainRequest::Other, 0);
+        };
+        let upload = Upload::attach_body(&mut request, input.slice(head_bytes..), byte_count - input.len());
+        return (PlainRequest::Large(Box::new(request), upload), input.len());
     }
     // A client that pipelines reads may never take their responses.
     if is_polled_read(&head) && input.len() > byte_count {

@@ -138,7 +138,8 @@ where
             |route: &&WriteRoute<_>| request.method() == Method::POST && request.uri().path() == route.path;
         let response = if let Err(problem) = self.check_access(&request, admission) {
             ready(problem.into_response()).boxed()
-        } else if let Err(problem) = guard::check_content_encoding(request.headers())
+        } else if let Err(problem) = guard::check_transfer_encoding(request.headers())
+            .and_then(|()| guard::check_content_encoding(request.headers()))
             .and_then(|()| guard::check_preconditions(request.method(), request.headers()))
         {
             // A client that is still sending would miss the answer.

@@ -13,7 +13,7 @@ use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use proptest::prelude::*;
 use tokio::runtime::{Builder, Runtime};
-use wildgate_http::{WriteRoute, create_connection_reset, serve_with_writes};
+use wildgate_http::{Upload, WriteRoute, create_connection_reset, serve_with_writes};
 use wildgate_node::HttpAccess;
 
 const LARGE_RESPONSE_BYTES: usize = 1 << 20;
@@ -29,6 +29,7 @@ struct TestServer {
 }
 
 /// A write is answered with its query and its body, or with its thread's name if the body is `thread`.
+/// With the query `discard`, it is answered with the number of bytes that its handler gets after `Upload::discard_body`.
 fn start_server() -> TestServer {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let runtimes = ["first", "second"].map(|name| {
@@ -39,6 +40,11 @@ fn start_server() -> TestServer {
         let waiting_sender = waiting_sender.clone();
         async move {
             let query = request.uri().query().unwrap_or_default().to_owned();
+            if query == "discard" {
+                request.extensions().get().into_iter().for_each(Upload::discard_body);
+                let body = to_bytes(request.into_body(), usize::MAX).await;
+                return body.map_or("incomplete".to_owned(), |body| body.len().to_string()).into_response();
+            }
             let body = to_bytes(request.into_body(), usize::MAX).await.unwrap_or_default();
             if body == "wait" {
                 let (_guard, receiver) = mpsc::channel();
@@ -219,6 +225,34 @@ fn invalid_length_and_connection_close_end_the_connection() {
     }
 }
 
+/// RFC 9112, sections 6.1 and 6.3.
+#[test]
+fn transfer_codings_other_than_chunked_are_refused_and_ambiguous_framing_ends_the_connection() {
+    let server = start_server();
+    for (version, headers, expected_status, is_closed) in [
+        ("1.1", "Transfer-Encoding: Chunked", "200", false),
+        ("1.1", "Transfer-Encoding: gzip, chunked", "501", false),
+        ("1.1", "Transfer-Encoding: gzip\r\nTransfer-Encoding: chunked", "501", false),
+        ("1.1", "Transfer-Encoding: chunked, chunked", "501", false),
+        ("1.1", "Transfer-Encoding: chunked, gzip", "400", true),
+        ("1.1", "Transfer-Encoding: identity", "400", true),
+        ("1.0", "Transfer-Encoding: chunked", "400", true),
+        ("1.1", "Transfer-Encoding: chunked\r\nContent-Length: 3", "200", true),
+        ("1.1", "Content-Length: 3\r\nTransfer-Encoding: chunked", "200", true),
+    ] {
+        let mut stream = open_stream(&server);
+        let request =
+            format!("POST /write HTTP/{version}\r\nHost: localhost\r\n{headers}\r\n\r\n1\r\nx\r\n0\r\n\r\n");
+        stream.write_all(request.as_bytes()).unwrap();
+        let head = read_response(&mut stream).0;
+        assert_eq!(
+            (&head[9..12], head.contains("connection: close")),
+            (expected_status, is_closed),
+            "{headers}"
+        );
+    }
+}
+
 #[test]
 fn unread_body_is_never_taken_for_a_request() {
     let server = start_server();
@@ -231,6 +265,33 @@ fn unread_body_is_never_taken_for_a_request() {
     let _ = stream.write_all((body.to_owned() + &last_request).as_bytes());
     let _ = stream.read_to_string(&mut rest);
     assert!(!rest.contains("read"), "{rest}");
+}
+
+#[test]
+fn discarded_upload_is_not_copied_and_leaves_the_next_requests_intact() {
+    let (server, body) = (start_server(), format_get("/small").repeat(5_000));
+    let mut stream = open_stream(&server);
+    for next_body in ["small", &body[..10_000], &body] {
+        let requests = format_post("/write?discard", "", &body) + &format_post("/write", "", next_body);
+        stream.write_all(requests.as_bytes()).unwrap();
+        assert_eq!(read_response(&mut stream).1, "0");
+        assert!(read_response(&mut stream).1 == next_body);
+    }
+}
+
+#[test]
+fn upload_that_ends_early_is_an_error_and_an_unread_one_ends_its_connection() {
+    let (server, body) = (start_server(), format_get("/small").repeat(5_000));
+    let mut stream = open_stream(&server);
+    stream.write_all(&format_post("/write?discard", "", &body).as_bytes()[..100_000]).unwrap();
+    stream.shutdown(std::net::Shutdown::Write).unwrap();
+    assert_eq!(read_response(&mut stream).1, "incomplete");
+
+    let mut stream = open_stream(&server);
+    stream.write_all(format_post("/write", "Wildgate-Instance: other\r\n", &body).as_bytes()).unwrap();
+    let head = read_response(&mut stream).0;
+    assert!(head.starts_with("http/1.1 421") && head.contains("connection: close"), "{head}");
+    assert_eq!(stream.read(&mut [0]).unwrap(), 0);
 }
 
 #[test]
