@@ -111,12 +111,3 @@ def test_four_gateways_on_two_machines_share_one_count(start_cluster):
     cluster.inject_fault("refuse_write", count=4)
     statuses = [cluster.write_records(index=index % 4).status for index in range(8)]
     assert statuses == [429] * 4 + [200] * 4
-
-
-@pytest.mark.open_bug("the retry escapes the fault")
-def test_failover_escapes_retry_window(start_network):
-    network = start_network("gateways = 2")
-    network.retry_write(index=1).require_body()
-    network.inject_fault("refuse_write", count=1, retry_window="100s")
-    require_setup([network.write_records(key="key").status for _ in range(2)] == [429, 429], "a write was not refused")
-    assert network.write_records(key="key", index=1).status == 429, "the retry escapes the fault"

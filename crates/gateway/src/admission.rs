@@ -16,7 +16,7 @@ use wildgate_types::{ProducerId, Round};
 
 use crate::attempt_age::AttemptAge;
 use crate::identity::{RequestIdentity, ShortHash};
-use crate::lease::WriteRouter;
+use crate::lease::{FaultWindow, WriteRouter};
 use crate::load_shedder::LoadShedder;
 use crate::request_faults::SelectedRounds;
 use crate::write_table::{
@@ -35,6 +35,8 @@ pub(crate) struct ParsedWrite {
     pub origin: ProducerId,
     /// From a lookup at another gateway that holds the write lease.
     pub holder_key_state: Option<KeyState>,
+    /// From the same lookup: those of earlier attempts at other gateways.
+    pub fault_windows: Vec<FaultWindow>,
     pub age: AttemptAge,
     /// The answer if the key is new. Such a write is never saved, and needs no records.
     pub refusal: Option<Box<Problem>>,
@@ -61,6 +63,7 @@ impl ParsedWrite {
             allow_late,
             origin,
             holder_key_state: None,
+            fault_windows: Vec::new(),
             age: AttemptAge::default(),
             refusal: None,
             selected_rounds: Vec::new(),

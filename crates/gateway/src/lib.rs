@@ -21,6 +21,7 @@ mod key_index;
 mod key_summary;
 mod label_index;
 mod label_pages;
+mod large_parse;
 mod lease;
 mod load_shedder;
 mod local_log;

@@ -13,10 +13,11 @@ use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt};
+use tokio::sync::SemaphorePermit;
 use wildgate_api::{Problem, Receipt};
 use wildgate_client::MAX_IDEMPOTENCY_KEY_BYTES;
 use wildgate_directives::RECEIPT_TIMEOUT;
-use wildgate_http::WaitingRequest;
+use wildgate_http::{Upload, WaitingRequest};
 use wildgate_server::QueryParameters;
 use wildgate_trace::{Delivery, is_sdk_request};
 use wildgate_types::limits::MAX_REQUEST_BYTES;
@@ -24,6 +25,7 @@ use wildgate_types::limits::MAX_REQUEST_BYTES;
 use crate::admission::ParsedWrite;
 use crate::attempt_age::AttemptAge;
 use crate::identity::{RequestIdentity, ShortHash};
+use crate::large_parse::{MAX_INLINE_PARSE_BYTES, run_large_parse};
 use crate::request_faults::{AttemptFaults, LossWindow};
 use crate::state::Gateway;
 use crate::write_table::{Admission, KeyState, SavedWrite, create_overload, create_unknown_outcome};
@@ -33,9 +35,6 @@ use crate::write_trace::TracedWrite;
 pub(crate) const MAX_BUFFERED_BODY_BYTES: usize = 8 * MAX_REQUEST_BYTES;
 /// A refused body is read up to here, because a client that is still sending would miss the answer.
 const MAX_DISCARDED_BODY_BYTES: usize = 4 * MAX_REQUEST_BYTES;
-/// A larger body is parsed off the threads that send receipts. Each such parse occupies a further thread
-/// with its own allocator arena, so ordinary requests of 1,000 records must stay below this.
-const MAX_INLINE_PARSE_BYTES: usize = 1 << 20;
 /// For the holder's answer whether a write that this gateway has no capacity for is a retry.
 const CAPACITY_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -44,6 +43,8 @@ struct ReceivedWrite {
     write: ParsedWrite,
     body: Bytes,
     _reservation: BodyReservation,
+    /// Of `run_large_parse`, until the write is in the trace.
+    parse_permit: Option<SemaphorePermit<'static>>,
 }
 
 /// What an attempt that is not refused waits for.
@@ -106,7 +107,7 @@ async fn check_capacity(gateway: &Gateway, parts: &Parts, body_bytes: usize) -> 
         RequestIdentity { key_hash: ShortHash::hash_key(key), records_hash: ShortHash::hash_records([]) };
     let deadline = Instant::now() + CAPACITY_LOOKUP_TIMEOUT;
     match Box::pin(router.look_up_key(&gateway.writes, identity, deadline)).await {
-        None | Some(KeyState::New) => Err(problem),
+        None | Some((KeyState::New, _)) => Err(problem),
         Some(_) => Ok(()),
     }
 }
@@ -117,6 +118,9 @@ async fn receive_write(gateway: &Gateway, parts: &Parts, body: Body) -> Result<R
         Some(byte_count) => check_capacity(gateway, parts, byte_count).await,
         None => Ok(()),
     };
+    if let Some(upload) = parts.extensions.get::<Upload>().filter(|_| admission.is_err()) {
+        upload.discard_body();
+    }
     let (body, reservation) = read_body(body, admission, &gateway.buffered_body_bytes).await?;
     let (key, allow_late) = (parse_idempotency_key(&parts.headers)?, parse_allow_late(&parts.uri)?);
     if expected_bytes.is_none() {
@@ -124,13 +128,15 @@ async fn receive_write(gateway: &Gateway, parts: &Parts, body: Body) -> Result<R
     }
     let retention = gateway.chain_index.read_retained().retention;
     let age = AttemptAge::measure_request(&parts.headers, &retention)?;
-    let (write, _reservation) = if body.len() <= MAX_INLINE_PARSE_BYTES {
-        (gateway.writes.parse_write(key, allow_late, &body), reservation)
+    let ((write, _reservation), parse_permit) = if body.len() <= MAX_INLINE_PARSE_BYTES {
+        ((gateway.writes.parse_write(key, allow_late, &body), reservation), None)
     } else {
+        let body_bytes = body.len();
         let (writes, key, body) = (gateway.writes.clone(), key.map(str::to_owned), body.clone());
         // The reservation moves to the thread, which goes on if the client disconnects.
         let parse_write = move || (writes.parse_write(key.as_deref(), allow_late, &body), reservation);
-        tokio::task::spawn_blocking(parse_write).await.expect("the runtime outlives its requests")
+        let (result, permit) = Box::pin(run_large_parse(body_bytes, parse_write)).await;
+        (result, Some(permit))
     };
     let write = match (write, key) {
         (Ok(write), _) => write,
@@ -140,7 +146,7 @@ async fn receive_write(gateway: &Gateway, parts: &Parts, body: Body) -> Result<R
         }
         (Err(problem), None) => return Err(problem),
     };
-    Ok(ReceivedWrite { write: ParsedWrite { age, ..write }, body, _reservation })
+    Ok(ReceivedWrite { write: ParsedWrite { age, ..write }, body, _reservation, parse_permit })
 }
 
 // Rare steps are boxed here and below, because every connection reserves space for the future of `post_records`.
@@ -151,6 +157,8 @@ async fn admit_write(
     connection: u64,
     start_time: Instant,
 ) -> Result<Acceptance, Problem> {
+    // The admission may wait for another machine.
+    received.parse_permit = None;
     if received.write.refusal.is_some() {
         return Ok(Acceptance::Admitted(gateway.writes.admit_write(received.write, None)?, None));
     }
@@ -165,7 +173,9 @@ async fn admit_write(
         && (gateway.request_faults.has_write_fault() || router.is_congested(&received.write))
     {
         let lookup = router.look_up_key(&gateway.writes, identity, start_time + RECEIPT_TIMEOUT);
-        received.write.holder_key_state = Box::pin(lookup).await;
+        if let Some((state, windows)) = Box::pin(lookup).await {
+            (received.write.holder_key_state, received.write.fault_windows) = (Some(state), windows);
+        }
     }
     let (faults, key_hash) = (&gateway.request_faults, received.write.get_key_hash());
     if !faults.has_write_fault() {
@@ -187,7 +197,7 @@ fn apply_faults(
     received: ReceivedWrite,
 ) -> impl Future<Output = Result<(Admission, AttemptFaults), Problem>> {
     let mut result = Box::pin(async move {
-        let ReceivedWrite { write, body, _reservation } = received;
+        let ReceivedWrite { write, body, _reservation, .. } = received;
         gateway.request_faults.admit_write(&gateway.writes, write, &headers, &body).await
     });
     match result.as_mut().now_or_never() {

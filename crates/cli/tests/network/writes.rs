@@ -137,7 +137,7 @@ fn is_key_known(descriptor: &NetworkDescriptor, idempotency_key: &str) -> bool {
         .header("Wildgate-Control-Token", &descriptor.control_token)
         .body(encode_value(&(ProducerId(0), LOOKUP_VARIANT, key_hash, [0_u8; 16])));
     let line: Value = request.send().unwrap().error_for_status().unwrap().json().unwrap();
-    line[1]["Found"] == "Known"
+    line[1]["Found"][0] == "Known"
 }
 
 /// Sends a write that cannot be saved yet, and closes the connection. Returns whether it was admitted.

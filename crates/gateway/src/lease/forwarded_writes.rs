@@ -1,7 +1,8 @@
 //! The holder's routes for the other gateways, and their messages.
 //!
 //! A forwarded write goes straight to the admission. Request faults and the trace belong to the gateway that the app called.
-//! The holder only passes on the rounds that a fault has selected, because no other gateway can keep them open meanwhile.
+//! The holder only passes on the rounds that a fault has selected, because no other gateway can keep them open meanwhile,
+//! and the windows of its retries.
 
 use std::sync::Arc;
 
@@ -15,7 +16,6 @@ use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::{self, FuturesUnordered};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
 use wildgate_api::Problem;
 use wildgate_client::{LeaseState, RoundHold};
 use wildgate_http::require_control_token;
@@ -23,9 +23,11 @@ use wildgate_payload::Record;
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 use wildgate_types::{Height, ProducerId};
 
+use super::FaultWindow;
 use crate::admission::{ParsedWrite, WriteAdmitter};
 use crate::attempt_age::AttemptAge;
 use crate::identity::{RequestIdentity, ShortHash};
+use crate::large_parse::{MAX_INLINE_PARSE_BYTES, run_large_parse};
 use crate::request_faults::{OperatorClient, SelectedRounds};
 use crate::write_table::{Admission, KeyState, SavedWrite};
 
@@ -33,9 +35,8 @@ pub(super) const STATUS_PATH: &str = "/internal/lease";
 /// Takes the sender's `ProducerId` and then each `ForwardedWrite`, in Borsh. The response has one JSON line per outcome,
 /// `[INDEX, ForwardOutcome]`, as soon as it is known.
 pub(super) const WRITES_PATH: &str = "/internal/writes";
-/// A batch takes further writes while it is smaller. A larger body is parsed off the threads that send receipts.
+/// A batch takes further writes while it is smaller.
 pub(super) const TARGET_BATCH_BYTES: usize = 1 << 20;
-const MAX_CONCURRENT_PARSE_COUNT: usize = 4;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct HolderStatus {
@@ -60,6 +61,8 @@ pub(super) enum ForwardedWrite<Text> {
     RetryOnly { idempotency_key: String, records_hash: ShortHash, age: AttemptAge, refusal: String },
     /// It waits for no commit.
     LookUp(RequestIdentity),
+    /// For `FaultWindows::insert_window`.
+    OpenWindow(ShortHash, FaultWindow),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,12 +71,14 @@ pub(super) enum ForwardOutcome {
     Decided(Result<SavedWrite, Problem>),
     /// A 503 of a gateway that does not serve the lease, which decides nothing.
     Unavailable(Problem),
-    Found(KeyState),
+    Found(KeyState, Vec<FaultWindow>),
+    WindowOpened,
 }
 
 enum HolderTask {
     Admit { write: ParsedWrite, reports_queuing: bool },
     LookUp(RequestIdentity, ProducerId),
+    OpenWindow(ShortHash, ProducerId, FaultWindow),
 }
 
 pub(crate) fn build_router(
@@ -104,21 +109,25 @@ async fn post_writes(
     Extension(operators): Extension<Arc<OperatorClient>>,
     body: Bytes,
 ) -> Result<Body, Problem> {
-    let writes = if body.len() <= TARGET_BATCH_BYTES {
+    let writes = if body.len() <= MAX_INLINE_PARSE_BYTES {
         parse_batch(&body)?
     } else {
-        // Parsed records take several times their text, and no budget counts them before their admission.
-        static PARSE_PERMITS: Semaphore = Semaphore::const_new(MAX_CONCURRENT_PARSE_COUNT);
-        let permit = PARSE_PERMITS.acquire().await;
-        tokio::task::spawn_blocking(move || (parse_batch(&body), permit).0)
-            .await
-            .expect("the runtime outlives its requests")?
+        run_large_parse(body.len(), move || parse_batch(&body)).await.0?
     };
     let (mut immediate_outcomes, results) = (Vec::new(), FuturesUnordered::new());
     for (index, task) in writes.into_iter().enumerate() {
         let outcome = match task {
-            HolderTask::LookUp(identity, origin) => {
-                look_up_key(&admitter, identity, origin).map(|state| Some(ForwardOutcome::Found(state)))
+            HolderTask::LookUp(identity, origin) => look_up_key(&admitter, identity, origin).map(|state| {
+                Some(ForwardOutcome::Found(
+                    state,
+                    admitter.router.iter().flat_map(|router| router.list_windows(identity, origin)).collect(),
+                ))
+            }),
+            HolderTask::OpenWindow(hash, origin, window) => {
+                if let Some(router) = &admitter.router {
+                    router.fault_windows.lock().insert_window(hash, origin, window);
+                }
+                Ok(Some(ForwardOutcome::WindowOpened))
             }
             HolderTask::Admit { write, reports_queuing } => {
                 let (round_hold, selected_rounds) =
@@ -207,6 +216,7 @@ fn parse_write(write: ForwardedWrite<Vec<u8>>, origin: ProducerId) -> anyhow::Re
             HolderTask::Admit { write: ParsedWrite { age, ..write }, reports_queuing: false }
         }
         ForwardedWrite::LookUp(identity) => HolderTask::LookUp(identity, origin),
+        ForwardedWrite::OpenWindow(hash, window) => HolderTask::OpenWindow(hash, origin, window),
     })
 }
 

@@ -4,6 +4,7 @@
 //! up to its lease fence. That fence invalidates its predecessor's uncommitted batches. So a key that the holder does
 //! not find is not in the log, and no other gateway can still save it. Timeouts only decide who takes the lease.
 
+mod fault_windows;
 mod forwarded_writes;
 mod holder_link;
 mod holder_monitor;
@@ -13,6 +14,7 @@ mod takeover_timer;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use fault_windows::FaultWindow;
 pub(crate) use forwarded_writes::build_router;
 pub(crate) use holder_monitor::monitor_holders;
 pub(crate) use router::WriteRouter;

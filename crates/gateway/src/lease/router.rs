@@ -18,17 +18,20 @@ use wildgate_directives::{NodeFaults, RECEIPT_TIMEOUT};
 use wildgate_node::HttpAccess;
 use wildgate_types::{ProducerId, encode_value};
 
+use super::fault_windows::{FaultWindow, FaultWindows};
 use super::forwarded_writes::{ForwardOutcome, ForwardedWrite};
 use super::holder_link::{HolderLink, build_gateway_client};
 use super::routed_write::{RoutedWrite, start_local_attempt, wait_until_readable};
 use crate::admission::{ParsedWrite, WriteAdmitter};
-use crate::identity::RequestIdentity;
+use crate::identity::{RequestIdentity, ShortHash};
 use crate::write_table::{Admission, KeyState, SavedWrite, WriteResult, create_overload};
 
 /// What a forwarded write costs besides its records.
 const FORWARD_OVERHEAD_BYTES: usize = 1 << 10;
 /// More than a gateway has connections.
 const MAX_LOOKUP_COUNT: usize = 1 << 16;
+/// For the holder's confirmation of a `FaultWindow`.
+const WINDOW_TIMEOUT: Duration = Duration::from_secs(1);
 /// After the holder has refused a write with 503, or has closed the connection.
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -52,6 +55,7 @@ pub(crate) struct WriteRouter {
     lookup_budget: Arc<Semaphore>,
     /// Each `RoutedWrite` removes its entry when it ends.
     pub(super) shared_writes: Mutex<HashMap<SharingKey, WeakShared<WriteResult>>>,
+    pub(super) fault_windows: Mutex<FaultWindows>,
 }
 
 /// Keeps the holder monitored while it lives.
@@ -81,6 +85,7 @@ impl WriteRouter {
             byte_budget: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
             lookup_budget: Arc::new(Semaphore::new(MAX_LOOKUP_COUNT)),
             shared_writes: Mutex::default(),
+            fault_windows: Mutex::default(),
         })
     }
 
@@ -192,23 +197,51 @@ impl WriteRouter {
         admitter: &WriteAdmitter,
         identity: RequestIdentity,
         deadline: Instant,
-    ) -> Option<KeyState> {
-        let look_up_key = async {
-            let _demand = self.add_demand();
+    ) -> Option<(KeyState, Vec<FaultWindow>)> {
+        match self.ask_holder(admitter, ForwardedWrite::LookUp(identity), deadline).await? {
+            ForwardOutcome::Found(state, windows) => Some((state, windows)),
+            _ => None,
+        }
+    }
+
+    /// The windows that gateways other than `gateway` have opened at this one.
+    pub fn list_windows(&self, identity: RequestIdentity, gateway: ProducerId) -> Vec<FaultWindow> {
+        self.fault_windows.lock().list_windows(identity, gateway)
+    }
+
+    /// Completes once a retry with `hash` meets `window` at every gateway, or the holder has failed to answer.
+    pub async fn open_window(&self, admitter: &WriteAdmitter, hash: ShortHash, window: FaultWindow) {
+        self.fault_windows.lock().insert_window(hash, admitter.gateway, window);
+        let deadline = Instant::now() + WINDOW_TIMEOUT;
+        self.ask_holder(admitter, ForwardedWrite::OpenWindow(hash, window), deadline).await;
+    }
+
+    /// For a `request` that waits for no commit.
+    async fn ask_holder(
+        &self,
+        admitter: &WriteAdmitter,
+        request: ForwardedWrite<&[u8]>,
+        deadline: Instant,
+    ) -> Option<ForwardOutcome> {
+        let ask_holder = async {
+            let _demand = (!self.is_local(admitter)).then(|| self.add_demand())?;
             loop {
                 let link = self.wait_for_link(admitter).await?;
-                let permit = self.lookup_budget.clone().try_acquire_owned().ok()?;
-                let encode_lookup = move |batch: &mut Vec<u8>| {
-                    batch.extend(encode_value(&ForwardedWrite::<&[u8]>::LookUp(identity)));
+                let (permit, bytes) =
+                    (self.lookup_budget.clone().try_acquire_owned().ok()?, encode_value(&request));
+                let encode_request = move |batch: &mut Vec<u8>| {
+                    batch.extend(bytes);
                     drop(permit);
                 };
-                match link.lookups.forward_write(Box::new(encode_lookup), None).await {
-                    Some(ForwardOutcome::Found(state)) => return Some(state),
+                match link.lookups.forward_write(Box::new(encode_request), None).await {
+                    outcome @ Some(ForwardOutcome::Found(..) | ForwardOutcome::WindowOpened) => {
+                        return outcome;
+                    }
                     _ => tokio::time::sleep(RETRY_DELAY).await,
                 }
             }
         };
-        tokio::time::timeout_at(deadline.into(), look_up_key).await.ok()?
+        tokio::time::timeout_at(deadline.into(), ask_holder).await.ok()?
     }
 
     /// Sends a request of the control API to the holder. `None` if this gateway has to answer it.

@@ -1,6 +1,6 @@
 //! `refuse_write`: refuses an attempt, and the same records again within the fault's window.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use wildgate_api::Problem;
@@ -9,7 +9,8 @@ use wildgate_directives::{FaultId, MAX_LOOP_DURATION, RequestAction};
 use super::RequestFaults;
 use super::retry_loops::RefusedAttempt;
 use super::selection::Selection;
-use crate::admission::ParsedWrite;
+use super::writes::share_window;
+use crate::admission::{ParsedWrite, WriteAdmitter};
 use crate::identity::ShortHash;
 use crate::write_table::create_overload;
 
@@ -37,7 +38,12 @@ impl RefusalWindow {
 }
 
 impl RequestFaults {
-    pub(super) fn refuse_write(&self, write: &ParsedWrite, mut selection: Selection) -> Problem {
+    pub(super) async fn refuse_write(
+        &self,
+        admitter: &WriteAdmitter,
+        write: &ParsedWrite,
+        mut selection: Selection,
+    ) -> Problem {
         let RequestAction::RefuseWrite { status, retry_after_s, retry_window } = selection.action else {
             unreachable!("a refusal is selected")
         };
@@ -50,19 +56,40 @@ impl RequestFaults {
             loop_end_time: if retry_after_s > 0 { now + MAX_LOOP_DURATION } else { now },
         };
         if !retry_window.is_zero() {
-            let mut windows = self.refusal_windows.lock();
-            if windows.len() == windows.capacity() {
-                windows.retain(|_, window| window.end_time.max(window.loop_end_time) > now);
-            }
-            if windows.len() >= MAX_REFUSAL_WINDOW_COUNT {
-                windows.retain(|_, window| window.end_time > now);
-                if windows.len() >= MAX_REFUSAL_WINDOW_COUNT * 9 / 10 {
-                    windows.clear();
-                }
-            }
-            windows.insert(write.hash_records(), window);
+            self.insert_refusal_window(write.hash_records(), window);
+            let records_hash = write.identity.map(|identity| identity.records_hash);
+            share_window(admitter, records_hash, fault_id, retry_window).await;
         }
         window.create_problem()
+    }
+
+    /// Continues the window of another gateway for `remaining`.
+    pub(super) fn continue_refusals(
+        &self,
+        records_hash: ShortHash,
+        fault_id: FaultId,
+        action: RequestAction,
+        remaining: Duration,
+    ) {
+        if let RequestAction::RefuseWrite { status, retry_after_s, .. } = action {
+            let end_time = Instant::now() + remaining;
+            let window = RefusalWindow { fault_id, status, retry_after_s, end_time, loop_end_time: end_time };
+            self.insert_refusal_window(records_hash, window);
+        }
+    }
+
+    fn insert_refusal_window(&self, records_hash: ShortHash, window: RefusalWindow) {
+        let (mut windows, now) = (self.refusal_windows.lock(), Instant::now());
+        if windows.len() == windows.capacity() {
+            windows.retain(|_, window| window.end_time.max(window.loop_end_time) > now);
+        }
+        if windows.len() >= MAX_REFUSAL_WINDOW_COUNT {
+            windows.retain(|_, window| window.end_time > now);
+            if windows.len() >= MAX_REFUSAL_WINDOW_COUNT * 9 / 10 {
+                windows.clear();
+            }
+        }
+        windows.insert(records_hash, window);
     }
 
     /// Returns `problem`, with a longer `Retry-After` if it is a fault's refusal of a retry loop.

@@ -23,6 +23,7 @@ use super::summary::{RequestSummary, WriteSubjects};
 use super::{MAX_HELD_BYTES, RequestFaults};
 use crate::admission::{ParsedWrite, WriteAdmitter};
 use crate::identity::ShortHash;
+use crate::lease::FaultWindow;
 use crate::write_table::{Admission, KeyState, SavedWrite, create_overload, create_unknown_outcome};
 
 /// What a held write costs besides its records.
@@ -49,6 +50,19 @@ pub(crate) struct LossWindow {
 }
 
 impl LossWindow {
+    /// It resets the connection of one attempt.
+    fn new(fault_id: FaultId) -> Self {
+        Self {
+            fault_id,
+            fault_type: "lose_response",
+            mode: LossMode::Reset,
+            truncation_fraction: None,
+            end_time: Instant::now(),
+            retry_status: None,
+            refusal_status: None,
+        }
+    }
+
     /// `None` for a reset connection.
     pub fn get_status(&self) -> Option<StatusCode> {
         let status = (self.mode != LossMode::Reset).then_some(StatusCode::GATEWAY_TIMEOUT);
@@ -140,7 +154,8 @@ impl RequestFaults {
     ) -> Result<(Admission, AttemptFaults), Problem> {
         let key_hash = write.get_key_hash();
         let _key_lock = OptionFuture::from(key_hash.map(|key_hash| self.lock_key(key_hash))).await;
-        let release = key_hash.and_then(|key_hash| self.holds.lock().get(&key_hash).cloned());
+        let other_hold = self.continue_windows(admitter, &write);
+        let release = key_hash.and_then(|key_hash| self.holds.lock().get(&key_hash).cloned()).or(other_hold);
         let is_known_to_holder = write.holder_key_state.is_some_and(|state| state != KeyState::New);
         let (mut selections, subjects) =
             if release.is_some() || is_known_to_holder || admitter.is_retry(key_hash)? {
@@ -149,7 +164,7 @@ impl RequestFaults {
             } else {
                 let request = RequestSummary::from_write(write.request.idempotency_key.as_deref(), body)
                     .with_client(headers);
-                let selections = self.select_faults(&write, &request).await;
+                let selections = self.select_faults(admitter, &write, &request).await;
                 if selections
                     .as_ref()
                     .map_or(true, |selections| selections.hold.is_some() || selections.drop.is_some())
@@ -186,9 +201,36 @@ impl RequestFaults {
         Ok((admission, AttemptFaults { hold_fault, round_fault, early_loss, receipt_delay, key_hash, loss }))
     }
 
+    /// Applies the windows that other gateways have opened for earlier attempts, if their faults target this one too.
+    /// Returns the release of such a `hold_write`.
+    fn continue_windows(&self, admitter: &WriteAdmitter, write: &ParsedWrite) -> Option<Hold> {
+        let (identity, mut release) = (write.identity?, None);
+        let kept_windows = admitter.router.as_ref()?.list_windows(identity, admitter.gateway);
+        for window in write.fault_windows.iter().chain(&kept_windows) {
+            let (fault_id, remaining) = (window.fault_id, window.get_remaining());
+            let action = self.faults.borrow().find_request_fault(fault_id).map(|fault| fault.action);
+            match action {
+                Some(RequestAction::HoldWrite { .. }) => {
+                    release = Some(self.wait_for_end(fault_id, Some(remaining)).boxed().shared());
+                }
+                Some(RequestAction::LoseResponse { mode, .. }) => {
+                    let end_time = Instant::now() + remaining;
+                    self.insert_loss_window(
+                        identity.key_hash,
+                        LossWindow { mode, end_time, ..LossWindow::new(fault_id) },
+                    );
+                }
+                Some(action) => self.continue_refusals(identity.records_hash, fault_id, action, remaining),
+                None => {}
+            }
+        }
+        release
+    }
+
     /// Fails if a fault refuses the attempt.
     async fn select_faults(
         &self,
+        admitter: &WriteAdmitter,
         write: &ParsedWrite,
         request: &RequestSummary<'_>,
     ) -> Result<Selections, Problem> {
@@ -201,9 +243,14 @@ impl RequestFaults {
             if let Some(selection) =
                 candidates.select_request(|action| matches!(action, RefuseWrite { .. })).await
             {
-                return Err(self.refuse_write(write, selection));
+                return Err(self.refuse_write(admitter, write, selection).await);
             }
             let selections = self.select_for_admission(write.get_key_hash(), candidates).await;
+            if let Some(Selection { fault_id, action: RequestAction::HoldWrite { delay }, .. }) =
+                selections.hold
+            {
+                share_window(admitter, write.get_key_hash(), fault_id, delay.unwrap_or(Duration::MAX)).await;
+            }
             if !selections.is_empty() {
                 return Ok(selections);
             }
@@ -352,6 +399,12 @@ impl RequestFaults {
         drop(round_hold);
         self.end_provisional_selection(withholding.as_ref(), provisional).await;
         withholding.as_mut().map(Selection::confirm_request);
+        if let Some(Selection {
+            fault_id, action: RequestAction::LoseResponse { retry_window, .. }, ..
+        }) = loss
+        {
+            share_window(&admitter, key_hash, fault_id, retry_window).await;
+        }
         let saved = admission.wait_for_commit().await?;
         for selection in leak.iter_mut().chain(&mut delay) {
             let block_hash = admitter
@@ -367,20 +420,23 @@ impl RequestFaults {
     }
 }
 
+/// Makes a fault affect the retries with `hash` at the other gateways too, for `duration`.
+pub(super) async fn share_window(
+    admitter: &WriteAdmitter,
+    hash: Option<ShortHash>,
+    fault_id: FaultId,
+    duration: Duration,
+) {
+    if let Some((router, hash)) = admitter.router.as_ref().zip(hash).filter(|_| !duration.is_zero()) {
+        router.open_window(admitter, hash, FaultWindow::new(fault_id, duration)).await;
+    }
+}
+
 fn create_loss_window(selection: &Selection) -> Option<LossWindow> {
-    let (fault_id, now) = (selection.fault_id, Instant::now());
-    let loss = LossWindow {
-        fault_id,
-        fault_type: "lose_response",
-        mode: LossMode::Reset,
-        truncation_fraction: None,
-        end_time: now,
-        retry_status: None,
-        refusal_status: None,
-    };
+    let loss = LossWindow::new(selection.fault_id);
     match selection.action {
         RequestAction::LoseResponse { mode, retry_window, retry_status } => {
-            Some(LossWindow { mode, retry_status, end_time: now + retry_window, ..loss })
+            Some(LossWindow { mode, retry_status, end_time: loss.end_time + retry_window, ..loss })
         }
         RequestAction::TruncateResponse { .. } => {
             Some(LossWindow { truncation_fraction: Some(selection.get_truncation_fraction()), ..loss })
@@ -400,14 +456,20 @@ impl RequestFaults {
     }
 
     fn open_loss_window(&self, key_hash: Option<ShortHash>, selection: &mut Selection) {
+        if let Some((key_hash, window)) = key_hash.zip(create_loss_window(selection)) {
+            self.insert_loss_window(key_hash, window);
+        }
+        selection.confirm_request();
+    }
+
+    fn insert_loss_window(&self, key_hash: ShortHash, window: LossWindow) {
         let (mut windows, now) = (self.loss_windows.lock(), Instant::now());
         if windows.len() == windows.capacity() {
             windows.retain(|_, window| {
                 window.end_time + RECEIPT_TIMEOUT > now && self.is_in_force(window.fault_id)
             });
         }
-        windows.extend(key_hash.zip(create_loss_window(selection)));
-        selection.confirm_request();
+        windows.insert(key_hash, window);
     }
 
     /// Call after the commit, because a retry can arrive before its first attempt is admitted.

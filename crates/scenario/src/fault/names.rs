@@ -98,8 +98,8 @@ pub enum FaultType {
     /// A write is saved, and its receipt is not delivered
     ///
     /// With `mode = "reset"` the connection is reset, and with `"504"` the write gets that status at once.
-    /// With `"hang"` it gets no answer for 30 s or until the fault ends, and then 504. Retries on the same
-    /// gateway within `retry_window` of the first attempt get the same.
+    /// With `"hang"` it gets no answer for 30 s or until the fault ends, and then 504. Retries within
+    /// `retry_window` of the first attempt get the same.
     ///
     /// With `status`, the next retry is refused. That exposes an app which takes a refusal as proof that no
     /// earlier attempt was saved.
