@@ -23,6 +23,19 @@ which breaks programs that read the whole log. Hiding it needs requests without 
 
 A binding in the holder's memory needs no format. But a draw that a leader has seen is lost only when that gateway fails, and the binding would be lost with it.
 
+A third prototype gave two instances an ideal binding, shared and without latency. We expected the second instance's `allow_late` to flag timely draws. It did not: 0 of 400 on demand, and 0 of 200 with periodic rounds, as without it.
+So the obstacle is only where to keep the binding:
+
+| Where | Assessment |
+|---|---|
+| The operators | They are a durable register already, but a draw could then not be saved during a beacon outage. |
+| The chain, as an empty request whose height determines the round | It needs no new field, but still a request without records, a further commit, and a lookup of the key's last binding after `round_due`. |
+| Nowhere: the gateway chooses the round | A request that is lost before the gateway has no outcome. The leader's choice after a gateway's crash remains. |
+| Nowhere: the SDKs refuse a key without `on_round` | It breaks the documented call with only a key, also where that is safe, and an empty callback satisfies it. |
+
+Any binding also makes a draw `late` whose client crashed before it sent anything. The flags stay true without one: the held attempt can be saved only as `late`, and nobody knows the later round's value.
+An app that forfeits late draws therefore never uses an outcome that the holder has chosen. One that uses their outcomes needs `on_round`.
+
 A fix is therefore possible, as a feature with a format of its own. It was not built.
 
 A first attempt that passes a public `round` is the same ambiguity in the other direction. That draw is saved as `late`, which is true.

@@ -7,5 +7,7 @@
   and the observer fetches no draw that it has already seen.
 - **Failed attempt:** Once a gateway had caught up, it fetched the blocks with draws that its log lacked. That resolved the draw, also on a full disk. But a header does not name its draws' rounds,
   so it fetched every such block. The model tester `fetches` then measured writes of 18 s instead of 0.1 s after a wipe on 5 Mbit/s, and 1,579 MB instead of 475 MB with 24 gateways. That was worse, and was undone.
-- **Open:** A gateway with a full disk is not ready, so it fetches those blocks only once it has space. The tester saw that case on gateway 1. No fix was tried, and it has no test.
-- **Test:** `test_rolled_back_gateway_leaves_draw_pending` and `test_emptied_gateway_with_full_disk_leaves_draw_pending` are expected to fail.
+- **Fix:** That fetch is needed only while no gateway keeps a full copy. So a gateway fetches the missing blocks with draws only while gateways 0 and 1, and all others below it, fail `/readyz`.
+  It fetches one at a time, newest first, at the rate of new draws, and asks again after each second's blocks.
+- **Cost:** Each gateway from index 2 on sends gateway 0 one request every 5 s, and such a draw waits about 10 s longer than others. Nothing is fetched while gateway 0 or 1 is ready.
+- **Test:** `test_rolled_back_gateway_leaves_draw_pending`. `test_emptied_gateway_with_full_disk_leaves_draw_pending` passed 16 of 16 runs before this fix too, since the scan for unstored keys fetches those blocks.

@@ -462,7 +462,6 @@ def test_gateway_without_directory_space_refuses_reads(stack, network):
 
 
 @pytest.mark.needs("root")
-@pytest.mark.open_bug("the draw is pending", is_intermittent=True)
 def test_emptied_gateway_with_full_disk_leaves_draw_pending(stack, start_network):
     network = start_network('gateways = 2\nbeacon_period = "1s"')
     stall_id = network.inject_fault("beacon_stall")

@@ -561,7 +561,6 @@ def test_foreign_draw_pending_after_restart(start_network):
     assert json.loads(network.run_command("audit", "--json").stdout)["draws"]["pending_count"] == 0
 
 
-@pytest.mark.open_bug("the draw is pending", is_intermittent=True)
 def test_rolled_back_gateway_leaves_draw_pending(start_network):
     """Gateway 2 keeps no full copy. Its observer has seen the draw, so only the loss of the payload remains."""
     network = start_network('gateways = 3\nbeacon_period = "1s"')

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use wildgate_beacon::BatchRounds;
 use wildgate_payload::{DecodedBatch, read_draw};
-use wildgate_types::{Height, History, KeptDraw, Round};
+use wildgate_types::{Height, History, KeptDraw, ProducerId, Round};
 
 use crate::local_log::LocalLog;
 use crate::maintenance::FULL_COPY_COUNT;
@@ -16,14 +16,17 @@ use crate::state::Gateway;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The blocks that one call of `set_batch_rounds` covers.
 const MAX_LOADED_BLOCK_COUNT: usize = 256;
-/// Divided by the square of the number of writers: the blocks that `fetch_new_draws` fetches in one `POLL_INTERVAL`.
+/// Divided by the square of the number of writers: the blocks with draws that a task fetches in one `POLL_INTERVAL`.
 const FETCH_COUNT_SCALE: usize = 1_000;
+/// A gateway asks the others whether they are ready at this interval.
+const READINESS_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Scans the log, newest block first, at the start and whenever the client asks for it.
 pub(crate) async fn request_stored_rounds(gateway: Arc<Gateway>) {
     if gateway.producer.0 >= FULL_COPY_COUNT {
         tokio::spawn(fetch_new_draws(gateway.clone()));
     }
+    tokio::spawn(fetch_uncopied_draws(gateway.clone()));
     loop {
         let rescan_count = gateway.client.get_status().round_rescan_count;
         let first_height = gateway.chain_index.read_retained().retention.first_height.0.max(1);
@@ -63,21 +66,78 @@ async fn fetch_new_draws(gateway: Arc<Gateway>) {
     while gateway.chain_index.read_readiness().check_readable().is_err() {
         tokio::time::sleep(POLL_INTERVAL / 10).await;
     }
-    let writer_count = gateway.chain_index.get_committee().get_genesis().writers.len();
     let mut height = gateway.chain_index.get_committed_height();
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let last_height = std::mem::replace(&mut height, gateway.chain_index.get_committed_height());
-        let find_draws = |height| {
-            let block = gateway.log.read_block(height)?;
-            let batch_index = block.list_headers().position(|header| header.draw_count > 0)?;
-            Some((height, batch_index))
-        };
-        let batches = (last_height.0 + 1..=height.0).rev().map(Height).filter_map(find_draws);
-        for (height, batch_index) in batches.take(FETCH_COUNT_SCALE.div_ceil(writer_count.pow(2))) {
+        let heights = (last_height.0 + 1..=height.0).rev().map(Height);
+        let batches = heights.filter_map(|height| Some((height, find_draw_batch(&gateway, height)?)));
+        for (height, batch_index) in batches.take(compute_fetch_count(&gateway)) {
             if let Err(error) = gateway.payloads.fetch_payload(height, batch_index).await {
                 tracing::debug!("cannot fetch the draws at height {height}: {error:#}");
             }
+        }
+    }
+}
+
+fn compute_fetch_count(gateway: &Gateway) -> usize {
+    FETCH_COUNT_SCALE.div_ceil(gateway.chain_index.get_committee().get_genesis().writers.len().pow(2))
+}
+
+/// The index of the block's first batch with a draw.
+fn find_draw_batch(gateway: &Gateway, height: Height) -> Option<usize> {
+    gateway.log.read_block(height)?.list_headers().position(|header| header.draw_count > 0)
+}
+
+/// Returns once this gateway is readable, and none is ready that keeps a full copy or has a lower index.
+async fn wait_for_missing_copy(gateway: &Gateway) {
+    while gateway.chain_index.read_readiness().check_readable().is_err()
+        || has_ready_predecessor(gateway).await
+    {
+        tokio::time::sleep(READINESS_INTERVAL).await;
+    }
+}
+
+async fn has_ready_predecessor(gateway: &Gateway) -> bool {
+    if gateway.producer.0 < FULL_COPY_COUNT && gateway.chain_index.read_readiness().check_ready().is_ok() {
+        return true;
+    }
+    let Some(router) = &gateway.writes.router else { return false };
+    for index in 0..gateway.producer.0.max(FULL_COPY_COUNT) {
+        if router.is_gateway_ready(ProducerId(index)).await {
+            return true;
+        }
+    }
+    false
+}
+
+/// A header does not name its draws' rounds. So while no gateway keeps a full copy, one fetches each block with draws
+/// that its log lacks, newest first. It needs no disk space for that.
+async fn fetch_uncopied_draws(gateway: Arc<Gateway>) {
+    let mut fetched_height = Height(0);
+    loop {
+        tokio::time::sleep(READINESS_INTERVAL).await;
+        wait_for_missing_copy(&gateway).await;
+        let first_height =
+            gateway.chain_index.read_retained().retention.first_shard_height.max(fetched_height.get_next());
+        let (last_height, mut fetch_count, mut is_complete) =
+            (gateway.chain_index.get_committed_height(), 0, true);
+        for height in (first_height.0..=last_height.0).rev().map(Height) {
+            tokio::task::yield_now().await;
+            let is_missing = |index: &usize| gateway.log.read_payload(height, *index).is_none();
+            let Some(batch_index) = find_draw_batch(&gateway, height).filter(is_missing) else { continue };
+            if let Err(error) = gateway.payloads.fetch_payload(height, batch_index).await {
+                tracing::debug!("cannot fetch the draws at height {height}: {error:#}");
+                is_complete = false;
+            }
+            fetch_count += 1;
+            if fetch_count % compute_fetch_count(&gateway) == 0 {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                wait_for_missing_copy(&gateway).await;
+            }
+        }
+        if is_complete {
+            fetched_height = last_height;
         }
     }
 }

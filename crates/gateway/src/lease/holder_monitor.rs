@@ -108,6 +108,14 @@ async fn probe_holder(
     }
 }
 
+impl WriteRouter {
+    pub async fn is_gateway_ready(&self, gateway: ProducerId) -> bool {
+        let Some(url) = self.get_gateway_url(gateway) else { return false };
+        let response = self.http.get(format!("{url}/readyz")).timeout(PROBE_TIMEOUT).send().await;
+        response.is_ok_and(|response| response.status().is_success())
+    }
+}
+
 async fn fetch_status(http: &reqwest::Client, url: &str) -> reqwest::Result<HolderStatus> {
     http.get(format!("{url}{STATUS_PATH}"))
         .timeout(PROBE_TIMEOUT)

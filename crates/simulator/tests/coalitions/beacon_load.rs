@@ -118,6 +118,20 @@ fn the_draws_of_a_short_outage_do_not_wait_for_idle_time() {
     check_seeds(8, check_short_outage);
 }
 
+/// An open bug: see `journal/bugs/end-of-outage-slows-ordering.md`.
+#[test]
+#[should_panic(expected = "the end of the outage has slowed ordering")]
+fn the_end_of_an_outage_barely_slows_ordering_beside_a_busy_neighbor() {
+    let measure_latency = |stalled_count| {
+        measure_recovery(create_one_core_cluster(1, 1), SECOND / 100, stalled_count, 30 * SECOND).0
+    };
+    let (usual_latency, p99_latency) = rayon::join(|| measure_latency(0), || measure_latency(3));
+    assert!(
+        p99_latency <= usual_latency * 3 / 2,
+        "the end of the outage has slowed ordering: p99_latency is {p99_latency:?}; usual_latency is {usual_latency:?}"
+    );
+}
+
 /// Runs `cluster` for 6 s, which is two rounds, and calls `send_flood` every 10 ms. Returns the beacon's pairing checks.
 fn count_flood_pairings(cluster: &mut Cluster, mut send_flood: impl FnMut(&mut Cluster, u64)) -> u64 {
     let (start_height, start_count) =
