@@ -46,7 +46,6 @@ def test_gateway_machine_reboot_resets_fault_count(stack, tmp_path):
     assert count_dropped_writes(5) <= 1, "the fault exceeds its count"
 
 
-@pytest.mark.open_bug("the gateway stays stopped")
 def test_stopped_node_blocks_heal(stack, network):
     """The faults exceed the buffer of the gateway's control socket."""
     for index in range(300):

@@ -29,7 +29,6 @@ def test_down_on_fuse_writes_no_findings(fuse_network):
 
 
 @pytest.mark.needs("root", "bindfs")
-@pytest.mark.open_bug("the wiped validator has failed")
 def test_wipe_on_fuse_fails_beside_a_reader(fuse_network):
     with (fuse_network.directory / "validators/1/chain.log").open():
         response = fuse_network.request_fault("crash", validators=[1], disk="wipe")

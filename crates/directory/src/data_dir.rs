@@ -24,6 +24,8 @@ pub const JOIN_FILE_NAME: &str = "join.json";
 pub const JOIN_LOCK_FILE_NAME: &str = "join.lock";
 /// `mkfs` creates it at the root of a volume, where only root can read it.
 const LOST_AND_FOUND_NAME: &str = "lost+found";
+/// FUSE and NFS give such a name to a removed file that is still open.
+const REMOVED_FILE_PREFIXES: [&str; 2] = [".fuse_hidden", ".nfs"];
 const MARKER_EXTENSION: &str = "wildgate-marker";
 const FSYNC_THREAD_COUNT: usize = 8;
 /// For secrets, and for whatever is locked: a user who can open a file or directory can also lock it.
@@ -377,12 +379,16 @@ pub fn is_present(path: &Path) -> Result<bool> {
     path.try_exists().with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// Omits `lost+found`. Empty if `path` does not exist.
+/// Omits `lost+found` and removed files. Empty if `path` does not exist.
 pub fn list_directory(path: &Path) -> Result<Vec<PathBuf>> {
     let list_paths = || fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect();
     let paths: Option<Vec<_>> =
         ignore_not_found(list_paths()).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(paths.into_iter().flatten().filter(|path| !path.ends_with(LOST_AND_FOUND_NAME)).collect())
+    let is_listed = |path: &PathBuf| {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        name != LOST_AND_FOUND_NAME && !REMOVED_FILE_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+    };
+    Ok(paths.into_iter().flatten().filter(is_listed).collect())
 }
 
 /// As `fs::create_dir_all`, with at most the permissions of `mode` under any umask.
@@ -411,19 +417,19 @@ pub fn remove_file(path: &Path) -> Result<()> {
     check_removal(path, fs::remove_file(path))
 }
 
-/// If `path` is a mount point, removes only its entries, except another user's `lost+found`.
+/// If `path` is a mount point, or has an entry that [`list_directory`] omits and that stays, removes only the others.
 pub fn remove_directory(path: &Path) -> Result<()> {
-    match fs::remove_dir_all(path) {
-        Err(error) if error.kind() == ErrorKind::ResourceBusy && list_directory(path)?.is_empty() => Ok(()),
-        Err(error)
-            if error.kind() == ErrorKind::PermissionDenied && path.join(LOST_AND_FOUND_NAME).is_dir() =>
-        {
-            let remove_entry =
-                |entry: &PathBuf| if entry.is_dir() { remove_directory(entry) } else { remove_file(entry) };
-            list_directory(path)?.iter().try_for_each(remove_entry)
-        }
-        result => check_removal(path, result),
+    let result = fs::remove_dir_all(path);
+    let must_stay = result.as_ref().is_err_and(|error| match error.kind() {
+        ErrorKind::PermissionDenied => path.join(LOST_AND_FOUND_NAME).is_dir(),
+        kind => matches!(kind, ErrorKind::ResourceBusy | ErrorKind::DirectoryNotEmpty),
+    });
+    if !must_stay {
+        return check_removal(path, result);
     }
+    let remove_entry =
+        |entry: &PathBuf| if entry.is_dir() { remove_directory(entry) } else { remove_file(entry) };
+    list_directory(path)?.iter().try_for_each(remove_entry)
 }
 
 /// Keeps `path` if it has an entry, or is a symbolic link or a mount point.

@@ -7,6 +7,7 @@
 
 pub mod counter_file;
 
+use std::collections::VecDeque;
 use std::io::{self, IoSlice, IoSliceMut, Write};
 use std::mem::{ManuallyDrop, MaybeUninit};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -105,22 +106,36 @@ pub fn encode_line(value: &impl Serialize) -> Vec<u8> {
 pub struct Channel {
     lines: Lines<BufReader<OwnedReadHalf>>,
     writer: OwnedWriteHalf,
+    unsent_bytes: VecDeque<u8>,
 }
 
 impl Channel {
     pub fn new(socket: UnixStream) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         let (reader, writer) = tokio::net::UnixStream::from_std(socket)?.into_split();
-        Ok(Self { lines: BufReader::new(reader).lines(), writer })
+        Ok(Self { lines: BufReader::new(reader).lines(), writer, unsent_bytes: VecDeque::new() })
     }
 
     pub async fn send_message(&mut self, message: &impl Serialize) -> io::Result<()> {
-        self.writer.write_all(&encode_line(message)).await
+        self.queue_message(message);
+        self.writer.write_all_buf(&mut self.unsent_bytes).await
+    }
+
+    /// `receive_message` sends it, so a stopped process with a full socket blocks no caller.
+    pub fn queue_message(&mut self, message: &impl Serialize) {
+        self.unsent_bytes.extend(encode_line(message));
     }
 
     /// Cancel-safe. Fails once the other process has exited.
     pub async fn receive_message<T: DeserializeOwned>(&mut self) -> Result<T> {
-        let line = self.lines.next_line().await?.context("the control channel is closed")?;
+        let send_queued = async {
+            // If the process has exited, the read reports that with its cause.
+            let _ = self.writer.write_all_buf(&mut self.unsent_bytes).await;
+            std::future::pending().await
+        };
+        let line =
+            tokio::select! { biased; line = send_queued => line, line = self.lines.next_line() => line };
+        let line = line?.context("the control channel is closed")?;
         Ok(serde_json::from_str(&line)?)
     }
 }

@@ -366,7 +366,7 @@ impl NodeTask {
         tokio::time::sleep(DAMAGE_RESTART_DELAY).await;
     }
 
-    /// One update is outstanding at a time, so an unresponsive process cannot fill its socket.
+    /// One update is outstanding at a time, so the queue of an unresponsive process is bounded.
     async fn converge_process(&mut self) -> Result<()> {
         if self.process.is_none() && self.directive.should_run && !self.has_failed {
             self.process = Some(self.start_process().await?);
@@ -380,8 +380,7 @@ impl NodeTask {
             process.sent_faults = self.directive.faults.clone();
             process.sent_heal_count = self.directive.heal_count;
             process.is_acknowledged = false;
-            // If the process has exited, the next read reports that with its cause.
-            let _ = process.channel.send_message(&process.sent_faults).await;
+            process.channel.queue_message(&process.sent_faults);
         }
         let should_pause = self.directive.is_paused && process.is_acknowledged;
         // The signal is repeated, because a SIGCONT from another program cancels it.
