@@ -33,6 +33,29 @@ def test_power_loss_after_copy_destroys_segments(stack, tmp_path, start_network,
     assert network.read_values() == [*values, 100]
 
 
+@pytest.mark.needs("root", "mkfs.ext4")
+def test_power_loss_after_move_empties_join_files(stack, tmp_path, fleet):
+    def start_commands():
+        options = ["--data-dir", fleet.directory / "rendezvous", "--validators", 4]
+        return [*fleet.join_machines(2), fleet.start_launch("up", 2, *options)]
+
+    commands = start_commands()
+    commands[-1].read_network().require_command("down")
+    require_setup(not any(command.wait_for_exit() for command in commands), "the stop has failed")
+    image = Ext4Image(stack, tmp_path / "disk.img", "200M")
+    run_tool("cp", "-a", fleet.directory, image.mount_point)
+    fleet.directory = image.mount_point / fleet.directory.name
+    commands = start_commands()
+    commands[-1].read_network().save_values([0])
+    image.discard_unsynced_writes()
+    for command in commands:
+        command.kill_processes()
+    image.remount_image()
+    paths = [path for name in ("join", "rendezvous", "keys") for path in fleet.directory.rglob(f"{name}.json")]
+    assert [path for path in paths if not path.stat().st_size] == []
+    assert start_commands()[-1].read_network().read_values() == [0]
+
+
 @pytest.mark.needs("root")
 def test_down_on_full_disk_prevents_move(stack, tmp_path, create_network):
     """The stop frees the pages of the trace, and `history.json` needs more."""

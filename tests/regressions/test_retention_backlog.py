@@ -3,7 +3,10 @@
 import fcntl
 import os
 
+import pytest
+
 from harness.conditions import require_setup, wait_until
+from harness.processes import run_tool
 from harness.records import build_bet, build_draw
 from harness.retention import SHORT_WINDOW, get_floor, wait_for_removal_step, write_until
 
@@ -27,6 +30,11 @@ def assert_writes_are_saved(network):
         wait_for_removal_step(network)
     response = network.write_records()
     assert response.status == 200, response.body
+
+
+def assert_floor_moves(network):
+    write_until(network, lambda: get_floor(network) or network.get_state()["retention"]["excess_cause"])
+    assert wait_until(lambda: get_floor(network), 60), network.get_state()["retention"]["excess_cause"]
 
 
 def test_new_writes_are_refused_while_the_removal_is_far_behind(start_network):
@@ -73,5 +81,14 @@ def test_unreadable_log_of_one_validator_does_not_keep_the_floor(start_network):
     path = network.directory / "validators/3/chain.log"
     path.unlink()
     path.symlink_to(path.name)
-    write_until(network, lambda: get_floor(network) or network.get_state()["retention"]["excess_cause"])
-    assert wait_until(lambda: get_floor(network), 60), network.get_state()["retention"]["excess_cause"]
+    assert_floor_moves(network)
+
+
+@pytest.mark.needs("root")
+def test_history_is_removed_below_a_directory_that_its_owner_cannot_enter(start_network):
+    network = start_network(SCENARIO)
+    network.require_command("down")
+    run_tool("chown", "-R", "65534:65534", network.directory)
+    network.directory.parent.chmod(0o700)
+    network.start_nodes()
+    assert_floor_moves(network)

@@ -98,6 +98,19 @@ def test_log_starts_after_the_records_that_the_gateways_had_lost(stored_network,
     copy.assert_command("audit")
 
 
+def test_log_starts_after_a_gap_behind_the_records_that_a_third_gateway_has_cached(stored_network):
+    gateways = stored_network.directory / "gateways"
+    shutil.copytree(gateways / "0", gateways / "2")
+    first_path, second_path = sorted(gateways.glob("0/*.data"))[:2]
+    for index in range(3):
+        (gateways / str(index) / second_path.name).unlink()
+    for index in range(2):
+        (gateways / str(index) / first_path.name).unlink()
+    last_height = int(second_path.stem.partition("-")[2])
+    stored_network.assert_launch()
+    check_records(stored_network, next(record["position"] for record in RECORDS if record["height"] > last_height))
+
+
 def test_damaged_archive_gets_503_and_a_snapshot_names_what_it_leaves_out(stored_network, tmp_path):
     stored_network.assert_launch()
     stored_network.require_command("down")

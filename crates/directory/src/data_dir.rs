@@ -291,16 +291,24 @@ impl DataDir {
     /// Makes the files that were written once, or copied from another machine, survive a power loss.
     pub fn fsync_static_files(&self) -> Result<()> {
         let mut paths = list_directory(&self.get_key_dir())?;
-        paths.extend([self.get_genesis_path(), self.get_key_dir(), self.0.clone()]);
-        // A directory for clients has no settings.
-        paths.extend(is_present(&self.get_settings_path())?.then(|| self.get_settings_path()));
+        // A directory for clients has no settings, and a rendezvous has no genesis until its machines have joined.
+        for path in [self.get_genesis_path(), self.get_settings_path(), self.get_key_dir(), self.0.clone()] {
+            paths.extend(is_present(&path)?.then_some(path));
+        }
         fsync_paths(&paths).with_context(|| format!("cannot fsync the files in {}", self.0.display()))
     }
 
-    /// Makes the nodes' files and the retained state survive a power loss, which a program that copies them does not.
+    /// Makes the network's lasting files survive a power loss, which a program that copies them does not.
     pub fn fsync_copied_files(&self) -> Result<()> {
         let role_dirs = [Role::Validator, Role::Gateway, Role::Operator].map(|role| self.get_role_dir(role));
-        let roots = role_dirs.into_iter().chain(self.get_retention_dirs()).chain([self.get_archive_dir()]);
+        let other_paths = [
+            self.get_archive_dir(),
+            self.get_copy_dir(),
+            self.get_rendezvous_path(),
+            self.get_restored_machine_dir(),
+            self.0.join(JOIN_FILE_NAME),
+        ];
+        let roots = role_dirs.into_iter().chain(self.get_retention_dirs()).chain(other_paths);
         let (mut paths, mut index) = (Vec::from_iter(roots.chain(self.get_plan_paths())), 0);
         paths.retain(|path| path.exists());
         while let Some(path) = paths.get(index) {

@@ -123,7 +123,8 @@ async fn open_directory(
     set_expired_lease(request.expired_lease.clone());
     let lock = acquire_lock(&data_dir).await?;
     let file = match RendezvousFile::read_from(&data_dir)? {
-        Some(file) => file,
+        // It may be a copy.
+        Some(file) => data_dir.fsync_copied_files().map(|()| file)?,
         None => {
             data_dir.check_unused().and_then(|()| write_rendezvous_file(&data_dir, request, None, true))?
         }

@@ -21,28 +21,41 @@ pub struct ArchivedRecords {
     archive: Archive,
     /// Empty once a launch has upgraded the directory.
     gateway_logs: Vec<LogReader>,
+    /// How many of the first `gateway_logs` are those of gateways 0 and 1. Any other only cached what it had served.
+    full_log_count: usize,
     index: RetentionIndex,
 }
 
 impl ArchivedRecords {
     pub fn open(data_dir: &DataDir, network_id: Digest) -> Result<Self> {
         let (index, mut gateway_logs) = (RetentionIndex::read_from(data_dir)?, Vec::new());
+        let mut full_log_count = 0;
         if index.needs_upgrade() && index.prefix_heights.len() > 1 {
             for directory in
                 list_directory(&data_dir.get_role_dir(Role::Gateway))?.iter().filter(|path| path.is_dir())
             {
                 match LogReader::open(directory, network_id) {
                     Err(StorageError::Io { cause, .. }) if cause.kind() == ErrorKind::NotFound => {}
-                    result => gateway_logs.push(result.with_context(|| {
+                    result => {
+                        let log = result.with_context(|| {
                         format!(
                             "{} may have the only copy of records; restore it from a backup, or delete it to go on without them",
                             directory.display()
                         )
-                    })?),
+                    })?;
+                        let is_full = directory.ends_with("0") || directory.ends_with("1");
+                        gateway_logs.insert(if is_full { 0 } else { gateway_logs.len() }, log);
+                        full_log_count += usize::from(is_full);
+                    }
                 }
             }
         }
-        Ok(Self { archive: Archive::open(&data_dir.get_archive_dirs(), network_id)?, gateway_logs, index })
+        Ok(Self {
+            archive: Archive::open(&data_dir.get_archive_dirs(), network_id)?,
+            gateway_logs,
+            full_log_count,
+            index,
+        })
     }
 
     pub fn contains_height(&self, height: Height) -> bool {
@@ -51,6 +64,10 @@ impl ArchivedRecords {
 
     /// `None` if every copy is absent or damaged.
     pub fn read_payloads(&self, block: &Block) -> Result<Option<Vec<StoredPayload>>> {
+        self.find_payloads(block, &self.gateway_logs)
+    }
+
+    fn find_payloads(&self, block: &Block, gateway_logs: &[LogReader]) -> Result<Option<Vec<StoredPayload>>> {
         if block.batches.is_empty() {
             return Ok(Some(Vec::new()));
         }
@@ -58,7 +75,7 @@ impl ArchivedRecords {
         if let Some(payloads) = self.archive.read_payloads(block)? {
             return Ok(Some(payloads));
         }
-        for log in self.gateway_logs.iter().filter(|log| log.get_committed_height() >= height) {
+        for log in gateway_logs.iter().filter(|log| log.get_committed_height() >= height) {
             if let Some(BlockData::Payloads(payloads)) = log.read_block_data(height, block.compute_hash())? {
                 return Ok(Some(payloads));
             }
@@ -133,7 +150,11 @@ pub(crate) fn move_to_archive(data_dir: &DataDir, scenario: &Scenario) -> Result
         for height in (range[0].0 + 1..=range[1].0).map(Height) {
             let block = logs.read_committed_block(height)?;
             let payloads = records.read_payloads(&block)?;
-            has_record |= payloads.is_some() && block.get_end_position() > block.first_position;
+            has_record = has_record
+                || (block.get_end_position() > block.first_position
+                    && records
+                        .find_payloads(&block, &records.gateway_logs[..records.full_log_count])?
+                        .is_some());
             if !has_record && payloads.is_none() {
                 lost_height = Some(height);
             }

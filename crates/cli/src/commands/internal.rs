@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use tracing_subscriber::filter::LevelFilter;
 use wildgate_control::retention::PrefixRequest;
+use wildgate_directory::working_directory::enter_directory;
 use wildgate_types::Peer;
 
 #[derive(clap::Args)]
@@ -26,7 +27,7 @@ pub fn run_prefix_audit(request: PrefixRequest) -> Result<ExitCode> {
     wildgate_directory::ownership::restore_network_owner()?;
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     wildgate_node::lower_thread_priority(wildgate_node::ThreadPriority::Background);
-    let height = wildgate_audit::audit_prefix(".".as_ref(), request)?;
+    let height = wildgate_audit::audit_prefix(&enter_directory(".".as_ref())?, request)?;
     crate::output::print_text(&height.to_string())
 }
 

@@ -50,13 +50,14 @@ impl PendingPrefix {
 /// Refuses writes only while the removal can end the refusal without a further write, and without the beacon.
 pub(super) struct BacklogLimit {
     pub retain_bytes: u64,
-    /// What remains of the backlog from a failed audit, as during a beacon outage. Only growth beyond it counts.
+    /// What remains of the backlog at the launch, or from a failed audit, as during a beacon outage.
+    /// Only growth beyond it counts.
     exempt_bytes: u64,
 }
 
 impl BacklogLimit {
     pub fn new(retain_bytes: u64) -> Self {
-        Self { retain_bytes, exempt_bytes: 0 }
+        Self { retain_bytes, exempt_bytes: u64::MAX }
     }
 
     /// Returns whether new writes must be refused. `backlog_bytes` is the result of `count_removable_bytes`.
@@ -123,6 +124,8 @@ mod tests {
         const RETAIN_BYTES: u64 = 1 << 30;
         let (mut rng, mut limit) = (rand::rngs::SmallRng::seed_from_u64(1), BacklogLimit::new(RETAIN_BYTES));
         let (mut backlog_bytes, mut growth_bytes, mut refusal_count) = (0_u64, 0_u64, 0);
+        assert!(!BacklogLimit::new(RETAIN_BYTES).record_backlog(9 * RETAIN_BYTES, false));
+        limit.record_backlog(0, false);
         for step in 0..20_000 {
             let has_failed_audit = step % 500 >= 400;
             let max_removal = if has_failed_audit { 0 } else { 150 << 20 };
