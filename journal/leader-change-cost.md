@@ -133,6 +133,11 @@ The real waste was the erasure code: the gateway uploaded all shards, which are 
 encodes the rest again. On one machine the copy is cheap, and each leader would pay for the encoder's tables, so nothing changed there at first; [later it did](gateway-game-load.md). The test passes with its load and link unchanged. The two other
 tests of uplinks got slower links, so that their uploads take as long as before. A load near the new capacity meets the same slow drain, which stays a known issue.
 
+A later attempt on a 4 Mbit/s uplink tested the guess that changes of leader cause that. They do not: in the 90 s after the outage, the gateway saved about 1,530 records/s with epochs of 32 blocks, and 1,480 with epochs of 1,000 (one run each).
+The link was full in both, with over 300 bytes per saved record, where a batch needs about 100. In a sample of each connection, the gateway's HTTP responses to the load generator and the supervisor's traffic took up to
+two thirds of the link, and the responses grew with the backlog. Each of those connections gets the same share as the one that carries the batches. So a fix must give the batches priority on the uplink,
+or send fewer bytes to waiting clients. Neither was built.
+
 ## Peaks and pauses
 
 Single runs with `game` on a busy host.

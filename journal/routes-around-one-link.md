@@ -11,6 +11,8 @@ With exactly a quorum running, [no timeout certificate forms without the leader]
 
 Forwarding starts with the repeat of the batches, because that timer already waits for a running upload. An earlier start would double the load of a slow uplink whenever the leader's probe is queued behind a batch.
 
+The first version forwarded at every repeat. A trace on a 4 Mbit/s uplink then showed a second copy of the window every few seconds of an outage with a paused leader. Each further round now needs a commit, which shows that the leader runs.
+
 The forwarder passes the payload on without encoding it, which keeps it within the frame limit between validators. The leader encodes the shards only for a signed header that is neither committed nor pooled.
 Otherwise each hostile validator could cause an encoding of 17 MiB per second.
 

@@ -8,6 +8,7 @@
   To the producer that looks like a partition, for which it limits a view to twice the measured base timeout. The first guess, the backoff's step of 10 ms, is not needed to explain it.
 - **Fix.** Above 200 validators, once the proposals of two leaders have reached no quorum since the last commit, each view starts later by one block interval, doubled with each further such leader up to 16.
   The block interval grows with the validators per core, as the handshakes' time does.
+- **Result.** 16 launches beside the same four busy threads took 22 to 35 s and failed at most 10 views. Six more, with less load beside them, took 13 to 23 s and failed at most 8.
 - **Not built.** A thinner slow path would remove part of the handshakes, but none of the leader's, and would slow the change of leader without a producer.
 - **Cost.** Above 200 validators, the third leader in a row that proposes nothing costs one block interval more, and after a partition each faulty one costs 16: 3.2 s with 1,000 validators.
 - **Tests.** `leaders_without_a_mesh_get_time_for_their_handshakes` loses each leader's proposals for 8 block intervals, and fails 127 views without the fix. The benchmark `test_hostile_launch_fails_hundred_views` is a real launch.

@@ -130,12 +130,13 @@ impl OpenProposal {
     /// Lost votes do not lengthen views, so the count of early copies grows instead, with the logarithm of the failed views.
     /// With a fixed count, the loss of that many copies would stop commits.
     fn find_early_resend_time(&self, context: &Context) -> Option<Duration> {
-        if self.get_parent_certificate().vote.rank.view >= context.view
-            || !self.proposal.block.batches.is_empty()
-        {
-            return None;
-        }
         let copy_count = context.view.attempt.checked_ilog(MAX_UNCERTIFIED_COPY_COUNT)?;
+        let copy_count = if self.get_parent_certificate().vote.rank.view < context.view {
+            self.proposal.block.batches.is_empty().then_some(copy_count)?
+        } else {
+            // These blocks may be large, so their copies start later.
+            copy_count.checked_sub(1)?
+        };
         (0..copy_count)
             .map(|index| self.start_time + EARLY_RESEND_INTERVAL + EARLY_RESEND_WINDOW * index / copy_count)
             .find(|&time| time > context.now)

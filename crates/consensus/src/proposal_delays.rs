@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use wildgate_types::{Block, ValidatorIndex, View};
+use wildgate_types::{Block, Rank, ValidatorIndex, View};
 
 use crate::context::Context;
 
@@ -25,14 +25,14 @@ struct ViewStart {
     max_proposal_delay: Duration,
 }
 
-/// By sender: its latest view, and the time from that view's start to its first message of it.
+/// By sender: its highest rank, and the time from the start of that rank's view to its first message of that rank.
 #[derive(Default)]
-struct SenderDelays(BTreeMap<ValidatorIndex, (View, Duration)>);
+struct SenderDelays(BTreeMap<ValidatorIndex, (Rank, Duration)>);
 
 impl SenderDelays {
-    fn record_delay(&mut self, sender: ValidatorIndex, view: View, delay: Duration) {
-        if self.0.get(&sender).is_none_or(|&(latest_view, _)| latest_view < view) {
-            self.0.insert(sender, (view, delay));
+    fn record_delay(&mut self, sender: ValidatorIndex, rank: Rank, delay: Duration) {
+        if self.0.get(&sender).is_none_or(|&(highest_rank, _)| highest_rank < rank) {
+            self.0.insert(sender, (rank, delay));
         }
     }
 
@@ -71,14 +71,16 @@ impl ProposalDelays {
     /// A delay counts only if it recurs: the proposals that TCP delivers after an outage are all late, but only once.
     pub fn record_proposal(&mut self, now: Duration, block: &Block) {
         if let Some(ViewStart { time, max_proposal_delay }) = self.find_view_start(block.rank.view) {
-            self.proposals.record_delay(block.proposer, block.rank.view, max_proposal_delay.min(now - time));
+            // A follower learns of commits late, so only a view's first proposal counts.
+            let rank = Rank { step: 0, ..block.rank };
+            self.proposals.record_delay(block.proposer, rank, max_proposal_delay.min(now - time));
             self.max_proposal_delay = self.max_proposal_delay.max(now - time);
         }
     }
 
-    pub fn record_vote(&mut self, now: Duration, sender: ValidatorIndex, view: View) {
-        if let Some(start) = self.find_view_start(view) {
-            self.votes.record_delay(sender, view, now - start.time);
+    pub fn record_vote(&mut self, now: Duration, sender: ValidatorIndex, rank: Rank) {
+        if let Some(start) = self.find_view_start(rank.view) {
+            self.votes.record_delay(sender, rank, now - start.time);
         }
     }
 

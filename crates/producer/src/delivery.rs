@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use wildgate_consensus::{Envelope, RETRANSMISSION_INTERVAL};
-use wildgate_types::{Batch, BatchHeader, Block, Message, SyncInfo, ValidatorIndex, compute_transfer_time};
+use wildgate_types::{
+    Batch, BatchHeader, Block, Height, Message, SyncInfo, ValidatorIndex, compute_transfer_time,
+};
 
 use crate::window::DeliveryWindow;
 
@@ -34,6 +36,8 @@ pub(crate) struct Delivery {
     pub forwarder: Option<ValidatorIndex>,
     /// Advances with each selection, so that no faulty forwarder stays.
     pub forwarder_count: usize,
+    /// The committed height at the latest selection.
+    pub forwarding_height: Option<Height>,
     pub window: DeliveryWindow,
 }
 

@@ -577,6 +577,17 @@ impl LeaderMonitor {
         })
     }
 
+    /// Whether every responsive validator has a proposal of the view above its highest certificate.
+    fn lacks_only_votes(&self) -> bool {
+        let certified_step = self.certified_rank.step;
+        self.view_state.as_ref().is_some_and(|ViewState { view, reports, .. }| {
+            self.certified_rank.view == *view
+                && self
+                    .list_responsive_validators()
+                    .all(|index| reports.get_proposal_step(index) > certified_step)
+        })
+    }
+
     fn may_have_late_votes(&self) -> bool {
         self.has_voter_quorum() && self.compute_reach() == ProposalReach::PossibleQuorum
     }
@@ -592,8 +603,10 @@ impl LeaderMonitor {
         }
         let max_backoff = if !has_quorum || self.reach_history.indicates_partition(&self.committee) {
             Duration::ZERO
-        } else if view_state.deadline.has_certificate() || view_state.deadline.has_commit() {
-            // Replies state only the delays of a view's first proposal and votes.
+        } else if (view_state.deadline.has_certificate() || view_state.deadline.has_commit())
+            && !self.lacks_only_votes()
+        {
+            // Replies state the delays of all votes, but only that of a view's first proposal.
             Duration::MAX
         } else {
             self.base_timeout.compute_certificate_backoff()

@@ -1,6 +1,6 @@
 //! How far a view's proposals have come, by the replies to probes. Any `f` of those may be false.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use wildgate_types::{Committee, ProbeStatus, ValidatorIndex};
 
@@ -17,7 +17,8 @@ pub(crate) enum ProposalReach {
 /// The senders of each claim, by their latest replies in one view.
 #[derive(Default)]
 pub(crate) struct ProposalReports {
-    received: BTreeSet<ValidatorIndex>,
+    /// The highest step of each validator that has a proposal.
+    received: BTreeMap<ValidatorIndex, u32>,
     /// These have a proposal, or expect a delayed one.
     reachable: BTreeSet<ValidatorIndex>,
     missing: BTreeSet<ValidatorIndex>,
@@ -36,7 +37,10 @@ impl ProposalReports {
     /// `certified_step` is that of the view's highest certificate, or 0. A leader repeats its proposal until that has a
     /// certificate, so a `sender` that has a proposal above `certified_step` is receiving a copy.
     pub fn record_status(&mut self, sender: ValidatorIndex, status: ProbeStatus, certified_step: u32) {
-        set_membership(&mut self.received, sender, status.proposal_step > 0);
+        match status.proposal_step {
+            0 => self.received.remove(&sender),
+            step => self.received.insert(sender, step),
+        };
         set_membership(&mut self.reachable, sender, !status.is_proposal_missing);
         set_membership(&mut self.missing, sender, status.is_proposal_missing);
         let is_copy = status.proposal_step > certified_step;
@@ -51,6 +55,10 @@ impl ProposalReports {
         } else {
             ProposalReach::Unproven
         }
+    }
+
+    pub fn get_proposal_step(&self, validator: ValidatorIndex) -> u32 {
+        self.received.get(&validator).copied().unwrap_or_default()
     }
 
     pub fn is_proposal_missing(&self, validator: ValidatorIndex) -> bool {

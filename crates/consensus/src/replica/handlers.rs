@@ -224,7 +224,7 @@ impl Replica {
 
     /// Returns whether a quorum of votes has arrived.
     pub(super) fn handle_vote(&mut self, sender: ValidatorIndex, vote: Vote) -> bool {
-        self.proposal_delays.record_vote(self.context.now, sender, vote.data.rank.view);
+        self.proposal_delays.record_vote(self.context.now, sender, vote.data.rank);
         let Some(proposer) = &mut self.proposer else { return false };
         proposer.insert_vote(&self.context, sender, vote, &self.signer_history, &mut self.misconduct)
     }

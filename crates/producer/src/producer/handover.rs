@@ -131,6 +131,11 @@ impl<Reply> Producer<Reply> {
     pub(super) fn forward_batches(&mut self) {
         let Some((view, leader)) = self.monitor.get_view_and_leader() else { return };
         let Some(schedule) = self.light_client.get_chain().compute_schedule(view.epoch) else { return };
+        // Without a commit since the last call the leader may have failed, and a second copy would only fill the uplink.
+        if self.delivery.forwarding_height.replace(self.get_height()) == Some(self.get_height()) {
+            self.delivery.forwarder = None;
+            return;
+        }
         let forwarders = self.monitor.list_forwarders(leader, schedule.list_successors(view.attempt));
         let index = self.delivery.forwarder_count.checked_rem(forwarders.len());
         self.delivery.forwarder = index.map(|index| forwarders[index]);

@@ -92,3 +92,20 @@ fn idle_producer_sees_the_batches_of_another_within_a_second() {
         }
     });
 }
+
+#[test]
+fn batches_are_forwarded_once_while_no_quorum_runs() {
+    let (mut cluster, numbers) = (start_bare_quorum(1, 7), Rc::new(RefCell::new(Vec::new())));
+    let forwarded = numbers.clone();
+    cluster.pause_process(get_leader(&cluster).to_usize(), 30 * SECOND);
+    cluster.set_filter(move |sender, _, message| {
+        if let (Peer::Producer(_), Message::ForwardedBatch(batch)) = (sender, message) {
+            forwarded.borrow_mut().push(batch.signed_header.header.number);
+        }
+        true
+    });
+    cluster.set_batch_interval(Some(SECOND / 5));
+    cluster.run_for(20 * SECOND);
+    let numbers = numbers.take();
+    assert!(!numbers.is_empty() && numbers.is_sorted_by(|first, second| first < second), "{numbers:?}");
+}

@@ -1,6 +1,8 @@
 //! Proposals and probes arrive at once, while the responses to proposals are lost or late. These runs have no CPU model.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
 use std::time::Duration;
 
 use strum::VariantArray;
@@ -30,6 +32,7 @@ fn check_lost_copies(
         let saved_height = cluster.get_saved_height(0);
         let is_saved = cluster.run_until(timeout, |cluster| cluster.get_saved_height(0) > saved_height);
         assert!(is_saved, "seed {seed}: no receipt in {timeout:?}");
+        println!("seed {seed}: a receipt after {:?}", cluster.get_time());
     });
 }
 
@@ -41,7 +44,7 @@ fn commits_resume_if_the_first_copies_of_every_vote_are_lost() {
     }
 }
 
-/// A bound on the backoff of views with a certificate would stop commits here.
+/// No vote is late and views do not grow, so the later proposals need early copies too.
 #[test]
 fn commits_resume_if_two_copies_of_every_later_vote_of_a_view_are_lost() {
     check_lost_copies(300 * SECOND, |_, step| if step > 1 { 2 } else { 0 });
@@ -56,6 +59,58 @@ fn commits_resume_if_two_copies_of_every_vote_are_lost() {
 #[test]
 fn commits_resume_if_three_copies_of_every_vote_are_lost() {
     check_lost_copies(1_200 * SECOND, |_, _| 3);
+}
+
+/// The messages that `is_delayed` selects take 2 s. Requires a receipt within `timeout`.
+fn check_delayed_messages(timeout: Duration, is_delayed: fn(&Message) -> bool) {
+    const TICK: Duration = Duration::from_millis(20);
+    check_seeds(3, |seed| {
+        let mut cluster = start_partition(seed, 7, 0);
+        let (held, mut queue) = (Rc::new(RefCell::new(Vec::new())), VecDeque::from(vec![Vec::new(); 100]));
+        let inbox = held.clone();
+        cluster.set_filter(move |sender, recipient, message| match recipient {
+            Peer::Validator(index) if is_delayed(message) => {
+                inbox.borrow_mut().push((index.to_usize(), Input::Message(sender, message.clone())));
+                false
+            }
+            _ => true,
+        });
+        let (start_time, mut receipt_count) = (cluster.get_time(), usize::MAX);
+        while cluster.get_receipts().len() <= receipt_count {
+            let elapsed_time = cluster.get_time() - start_time;
+            assert!(elapsed_time < timeout, "seed {seed}: no receipt in {timeout:?}");
+            if elapsed_time == SECOND {
+                receipt_count = cluster.get_receipts().len();
+            }
+            cluster.run_for(TICK);
+            queue.push_back(held.take());
+            for (endpoint, input) in queue.pop_front().unwrap_or_default() {
+                cluster.queue_input(endpoint, input);
+            }
+        }
+        println!("seed {seed}: a receipt after {:?}", cluster.get_time() - start_time);
+    });
+}
+
+#[test]
+fn commits_resume_if_only_the_later_votes_of_each_view_are_late() {
+    check_delayed_messages(
+        300 * SECOND,
+        |message| matches!(message, Message::Vote(vote) if vote.data.rank.step > 1),
+    );
+}
+
+#[test]
+fn commits_resume_if_only_the_later_proposals_of_each_view_are_late() {
+    check_delayed_messages(
+        600 * SECOND,
+        |message| matches!(message, Message::Proposal(proposal) if proposal.block.rank.step > 1),
+    );
+}
+
+#[test]
+fn commits_resume_if_only_batches_are_late() {
+    check_delayed_messages(600 * SECOND, |message| matches!(message, Message::Batch(_)));
 }
 
 /// Calls `run_step` for `outage`, and returns the mean duration of the views in the next tenth of that time, at least 100 s.

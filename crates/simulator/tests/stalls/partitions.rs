@@ -114,12 +114,21 @@ fn recovery_time_with_faulty_leaders_does_not_depend_on_how_long_only_votes_were
     }
 }
 
-/// A known issue: no reply tells a view's lost second votes from late ones.
 #[test]
-#[should_panic(expected = "no receipt within 2 s")]
 fn recovery_time_with_faulty_leaders_does_not_depend_on_how_long_second_votes_were_lost() {
     let mut cluster = start_partition(1, 7, 0);
     cluster.set_filter(|_, _, message| !matches!(message, Message::Vote(vote) if vote.data.rank.step > 1));
+    assert_recovery_with_faulty_leaders(cluster, 1_000);
+}
+
+/// A known issue: no reply tells a view's lost second proposal from a late one.
+#[test]
+#[should_panic(expected = "no receipt within 2 s")]
+fn recovery_time_with_faulty_leaders_does_not_depend_on_how_long_second_proposals_were_lost() {
+    let mut cluster = start_partition(1, 7, 0);
+    cluster.set_filter(
+        |_, _, message| !matches!(message, Message::Proposal(proposal) if proposal.block.rank.step > 1),
+    );
     assert_recovery_with_faulty_leaders(cluster, 1_000);
 }
 
