@@ -46,7 +46,7 @@ A round from the sender's previous boot has no age, and gets the time of the sta
 
 ## A process that outlives its replacement
 
-The invariant was checked only at a process's start. **Now a replacement signs an early round only once both others have stored its fencing token, and two answers count together only if neither has a higher token for the other.**
+The invariant was checked only at a process's start. **Now a replacement signs only once both others have stored its fencing token, and two answers count together only if neither has a higher token for the other.**
 
 | Option | Assessment |
 |---|---|
@@ -62,8 +62,9 @@ A token is the wall clock's time at the start, or one more than a token that a c
 With the tokens alone the test still failed. The resumed process had stored the draw's commit, so its file was no longer a prefix, and after the restart the copied round got the time of that last line.
 On a machine that has had a replacement, a stale file therefore counts as incomplete. The seeded model had missed that order.
 
-Two cases remain outside the conditions. A replacement whose wall clock is ahead takes its rounds for due, and signs them before the third operator has its token; signing nothing would stop the beacon for that time.
-And if the original signs early after it has resumed, and the replacement's process then resumes in turn, the higher token belongs to the one that knows less.
+At first a replacement still signed due rounds. But one whose wall clock is ahead takes early rounds for due. Signing nothing stops the beacon only while another operator is down too, and draws wait then anyway.
+
+One case counts as two lost files: the original signs early after it has resumed, and the replacement's process then resumes in turn. The higher token then belongs to the one that knows less.
 
 ## A lone drift signs nothing
 

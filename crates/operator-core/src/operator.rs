@@ -306,8 +306,7 @@ impl Operator {
     }
 
     fn may_sign_round(&self, unix_ms: u64, round: Round) -> bool {
-        // A replaced process would not know of an early round, so both others must have fenced it first.
-        (round <= self.get_due_round(unix_ms) || self.log.as_ref().is_none_or(SigningLog::is_trusted))
+        !self.log.as_ref().is_some_and(SigningLog::awaits_fencing)
             && (round <= self.get_clock_round(unix_ms) || self.outbox.get_selected_rounds().is_leaked(round))
     }
 

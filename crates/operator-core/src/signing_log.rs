@@ -60,6 +60,8 @@ pub struct LogContent {
     pub may_be_stale: bool,
     /// The files of all operators are from one snapshot, or from one launch of an earlier release. So none is more stale than another.
     pub has_common_origin: bool,
+    /// Another directory has run as this machine. Its process may resume, and may have signed before the last of `entries`.
+    pub has_other_directory: bool,
 }
 
 /// Must be durable before it is confirmed.
@@ -119,6 +121,7 @@ pub(crate) struct SigningLog {
     /// The keys of `commits`, oldest first.
     commit_order: VecDeque<Digest>,
     trust: LogTrust,
+    has_other_directory: bool,
     stored_tokens: FencingTokens,
     /// The latest of each operator. It waits until its token is stored.
     copy_requests: BTreeMap<OperatorIndex, SignedRoundsRequest>,
@@ -138,7 +141,8 @@ pub(crate) struct SigningLog {
 
 impl SigningLog {
     pub fn new(index: OperatorIndex, now: Now, content: LogContent) -> Self {
-        let has_all_entries = content.entries.contains(&LogEntry::Complete);
+        let has_all_entries = content.entries.contains(&LogEntry::Complete)
+            && !(content.may_be_stale && content.has_other_directory);
         let mut log = Self {
             boot_time_us: 0,
             rounds: SignedRounds::default(),
@@ -146,6 +150,7 @@ impl SigningLog {
             commits: BTreeMap::new(),
             commit_order: VecDeque::new(),
             trust: LogTrust::new(index, [0; _]),
+            has_other_directory: content.has_other_directory,
             stored_tokens: [0; _],
             copy_requests: BTreeMap::new(),
             gap_time_us: IMPORT_TIME_US,
@@ -300,8 +305,13 @@ impl SigningLog {
         self.build_replies(requests, max_due_round)
     }
 
-    pub fn is_trusted(&self) -> bool {
+    fn is_trusted(&self) -> bool {
         self.trust.is_trusted()
+    }
+
+    /// Whether the process of another directory could still answer without the rounds that this one signs.
+    pub fn awaits_fencing(&self) -> bool {
+        self.has_other_directory && !self.is_trusted()
     }
 
     /// For the operators whose rounds this one still needs.

@@ -99,12 +99,10 @@ impl LogFile {
         let legacy_entries = import_legacy_files(&self.path, self.network_id)?;
         content.may_be_stale |= !legacy_entries.is_empty();
         content.has_common_origin = self.tenure.has_common_origin;
+        content.has_other_directory = self.tenure.has_other_directory;
         // The first entry of a round determines its time.
         content.entries.splice(..0, legacy_entries);
         content.entries.extend(self.early_rounds.read_entries()?);
-        if content.may_be_stale && self.tenure.has_other_directory {
-            content.entries.retain(|entry| *entry != LogEntry::Complete);
-        }
         Ok(content)
     }
 

@@ -260,8 +260,7 @@ fn a_draw_on_a_known_value_is_late_although_an_operator_returns_to_an_old_file()
 
 #[test]
 fn a_draw_on_a_known_value_is_late_although_a_replaced_process_resumes() {
-    let actions =
-        &[ReplaceOperator, ReplaceOperator, ResumeOriginal, DriftOperators, DriftOperators, LeakRound];
+    let actions = &[ReplaceOperator, ReplaceOperator, ResumeOriginal, DriftOperators, StepClocks, LeakRound];
     let counts =
         run_seeds(&[OUTAGE_ACTIONS, &[StopOperators(Failure::PowerLoss), ChangeDelays], actions], |_| {});
     assert!(counts.known_early > 100, "the runs have too few early rounds: {counts:?}");

@@ -125,6 +125,7 @@ pub struct OperatorNode {
     pub write_count: usize,
     /// The process has outlived a replacement, so its next start distrusts the file.
     pub is_superseded: bool,
+    has_other_directory: bool,
 }
 
 impl OperatorNode {
@@ -212,7 +213,9 @@ impl DrawNetwork {
                 (&mut self.operators[index], RecordingSigner { index, signers: self.signers.clone() });
             let (now, index) = (node.machine.read_clocks(self.time_ms), OperatorIndex(index as u8));
             node.process.get_or_insert_with(|| {
-                Operator::new(COMMITTEE.clone(), index, Box::new(signer), now, node.file.clone())
+                let content =
+                    LogContent { has_other_directory: node.has_other_directory, ..node.file.clone() };
+                Operator::new(COMMITTEE.clone(), index, Box::new(signer), now, content)
             });
         }
     }
@@ -225,9 +228,7 @@ impl DrawNetwork {
             if let Some((_, write)) = node.write.take().filter(|_| self.generator.random()) {
                 node.apply_write(write);
             }
-            if std::mem::take(&mut node.is_superseded) {
-                node.file.entries.retain(|entry| *entry != LogEntry::Complete);
-            }
+            node.file.may_be_stale |= std::mem::take(&mut node.is_superseded);
             if failure >= Failure::PowerLoss {
                 (node.machine.boot_ms, node.file.boot_time_us) = (self.time_ms, None);
             }
@@ -243,6 +244,7 @@ impl DrawNetwork {
     pub fn replace_operator(&mut self, index: usize) -> OperatorNode {
         let original = std::mem::take(&mut self.operators[index]);
         self.stop_operators(&[index], Failure::Wipe);
+        self.operators[index].has_other_directory = true;
         self.start_operators(&[index]);
         original
     }
@@ -251,7 +253,7 @@ impl DrawNetwork {
     pub fn resume_original(&mut self, index: usize, mut original: OperatorNode) {
         self.stop_operators(&[index], Failure::Wipe);
         (original.is_superseded, original.file.may_be_stale) = (original.process.is_some(), true);
-        self.operators[index] = original;
+        self.operators[index] = OperatorNode { has_other_directory: true, ..original };
     }
 
     pub fn pause_operators(&mut self, indexes: &[usize], is_paused: bool) {

@@ -2,7 +2,6 @@
 
 use crate::cutoffs::{publish_early_round, restart_operators};
 use crate::draw_network::{ALL_OPERATORS, DrawNetwork, Failure};
-use crate::faults::build_drift;
 
 fn restore_operators(network: &mut DrawNetwork, has_common_origin: bool) {
     network.stop_operators(&ALL_OPERATORS, Failure::PowerLoss);
@@ -32,11 +31,11 @@ fn a_replaced_process_clears_no_flag_although_the_third_operator_restarts_or_los
 }
 
 #[test]
-fn a_replacement_signs_no_early_round_until_both_others_have_fenced_the_original() {
+fn a_replacement_signs_no_round_until_both_others_have_fenced_the_original() {
     let mut network = DrawNetwork::new(1);
     network.pause_operators(&[2], true);
     network.replace_operator(0);
-    network.set_faults(&[0, 1], &build_drift(-3_600_000, 0.0));
+    (0..2).for_each(|index| network.operators[index].machine.clock_offset_ms = 3_600_000);
     for is_paused in [true, false] {
         network.pause_operators(&[2], is_paused);
         network.run_for(3_000);
