@@ -11,3 +11,34 @@ sent 6,000 refusals a second, so each took about 90 µs. A request over 32 KiB w
 
 A write of up to 1 MiB now bypasses hyper. The connection reads its body only when the handler asks, and a refused one is dropped in the kernel with `MSG_TRUNC`. After such a write, a connection's
 first read takes only 2 KiB. Before that last step, a refusal took about 30 µs.
+
+## Results
+
+The network has 100 validators, 33 of them hostile, on one core of a host with a load average of 200 to 300. A closed loop of 8 s measures the capacity, which was 174,000 to 238,000 records/s.
+The overload lasts 15 s, and no client retries. The runs alternated, except those with an asterisk.
+
+| | Before | After |
+|---|---|---|
+| Twice the capacity: goodput (%) | 57, 61 | 77, 77, 79* |
+| The same: median time to a 429 (s); recovery (s) | 0.58, 0.52; 0.5, 0.2 | 0.09; 0.0 in each |
+| Five times: goodput (%) | 30, 15 | 55, 63, 60* |
+| The same: reset requests; the gateway's peak (MiB) | 7, 340; 523, 677 | None; 102 to 117 |
+| The same: median and p99 of the time to a 429 (s); recovery (s) | 1.2, 1.6 and 3.0, 5.7; 0.2, 0.5 | 0.11 and 3.6 to 4.5; 0.0 in each |
+
+The goal of 90% is missed. Part of the gap is the measure: the closed loop ends before the first segments are sealed, which then takes 10% of the core. Against the last 15 s of a closed loop
+of 27 s, one run at twice the capacity reached 87%.
+
+## What did not help
+
+| Attempt | Result |
+|---|---|
+| One rule: only the queue limit, without the HTTP thread's detector | The same goodput, but writes waited up to 37 s, hundreds were reset, and the network had not recovered after 8 s. The backlog forms in the accept queue, which the queue limit cannot see. So both signals stay. |
+| A target wait of 400 ms instead of 100, so that the blocks would grow | 70% and 59%, with 1,223 resets at five times. The block rate stayed at 12 a second. |
+| 512 instead of 64 accepted connections that wait for the thread | 76 and 108% at twice the capacity, and 75 and 41% at five times; the outliers had a disturbed capacity or run. The p99 of 4 s remained. The limit [ends retry storms](gateway-overload.md), so it stays. |
+
+## What remains
+
+- At five times, the core is spent on votes (25%), sealing segments (10%), refusals (about 15%) and the saved records. Only fewer blocks could pay for the refusals: a gateway whose HTTP thread is overloaded could seal
+  a few times a second. That was not built, because the held writes would look like a saturated network to the queue limit.
+- Presumably the slowest 429s are those of the connections that clients open in the first second, as [before](load-shedding.md#what-remains).
+- A refusal of a request under 32 KiB costs what it did.

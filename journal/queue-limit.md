@@ -73,4 +73,4 @@ The capacity was 130,000 to 170,000 records/s, in requests of 200 records.
 
 I expected the larger blocks to restore the goodput on one core. One noisy pair on a Xeon suggested it (31 and 59%), and the table does not: at twice the capacity the goodput is no better, and perhaps a tenth worse.
 There the gateway holds only about 200 MiB and no write waits 3 s, so the refusals probably come from the other detector, that of the HTTP thread. That thread is one of 100 runnable ones, and must still receive each refused body.
-I did not count the refusals by their cause. The next step is to do so, and then to make a refusal cheaper or to give that thread a larger share of the core.
+[A later entry](cost-of-a-refusal.md) confirms that, and makes a refusal cheaper.
