@@ -21,6 +21,11 @@ and a run alone has had it. Anything else is inconclusive.
 | Require a JUnit file for `timeout` | A script that only prints "timed out" could never pass. |
 | Pass a timeout on many keys if no single request causes it | The order of concurrent requests varies, so a `skip` can miss the one consumer that hangs. |
 
+**A wrong first version.** It tried the single requests only if the search's run had stayed within the bound on a correct app's duration.
+A tester's control then passed a real hang: its run exceeded the bound under load, and the run alone did not, so neither rule applied. Now the
+run alone decides whether the single requests are tried. A timeout is also no longer shrunk to an empty schedule, and one whose control without
+faults times out too is `undecided`.
+
 **Cost.** A correct suite without a JUnit file, whose runner prints "1 failed", now exits with 3 if a long delay exceeds a test's timeout.
 The failure's `note` names both remedies.
 

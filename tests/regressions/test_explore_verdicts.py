@@ -209,3 +209,14 @@ if has_fault("drop_request"):
 """
     exit_code, report = explore_app(source, *SHORT_SEARCH)
     assert (exit_code, report["failures"][0]["message"]) == (4, "FAIL: charged twice")
+
+
+def test_timeout_is_undecided_if_a_run_without_faults_has_it_too(explore_app):
+    source = """
+save_bet()
+if has_fault("drop_request") or (os.path.exists("runs") and not has_fault("faults")):
+    count_run()
+    raise TimeoutError
+"""
+    exit_code, report = explore_app(source, *SHORT_SEARCH)
+    assert (exit_code, ["without faults" in failure["note"] for failure in report["failures"]]) == (3, [True])

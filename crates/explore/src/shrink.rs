@@ -12,6 +12,7 @@ use wildgate_report::FailureStatus;
 
 use crate::ExploreOptions;
 use crate::failure::Group;
+use crate::profile::Profile;
 use crate::progress::Progress;
 use crate::run_result::RunResult;
 use crate::runner::{RunOptions, Runner};
@@ -29,6 +30,8 @@ const POSSIBLE_TIMEOUT_NOTE: &str = "The output does not show whether a timeout 
     explain one. Write a JUnit file to {junit}, or set --long-delay below the tests' timeouts.";
 const MANY_KEYS_NOTE: &str = "The fault selects a request on each key, and these delays together may exceed the test's \
     timeout. Raise that timeout: a test that hangs still fails.";
+const FAILED_CONTROL_NOTE: &str =
+    "A run without faults also timed out, so the cause is unknown. Search on a machine with less load.";
 const CONCURRENT_RUNS_NOTE: &str =
     "It failed only beside other runs. If the tests share a port, a file or a database, pass --jobs 1.";
 
@@ -162,6 +165,18 @@ pub async fn shrink_groups(
     failures
 }
 
+type CandidateLister = fn(&Schedule, &Profile) -> Vec<Vec<Schedule>>;
+
+#[derive(PartialEq)]
+enum TimeoutCause {
+    App,
+    /// The faults explain it only if its test has many keys, which is unknown.
+    AppOrKeyCount,
+    DelaysOrLoad,
+    /// The run without faults has timed out too.
+    Unknown,
+}
+
 struct Shrinker<'a> {
     runner: &'a Runner,
     stop: &'a CancellationToken,
@@ -206,14 +221,23 @@ impl Shrinker<'_> {
     async fn shrink_timeout(&mut self) -> Result<Option<()>> {
         finish_runs!(self.confirm_schedule());
         if self.failure.failed_replay_count > 0 {
-            finish_runs!(self.minimize_schedule());
+            finish_runs!(self.minimize_schedule(list_simplifications));
         }
-        if self.failure.failed_replay_count > 0 && self.depends_on_key_count() {
-            self.failure.note = Some(MANY_KEYS_NOTE);
-        } else if finish_runs!(self.is_timeout_caused_by_app()) {
-            self.failure.status = FailureStatus::Reproduced;
-        } else {
-            self.failure.set_explained_timeout();
+        let mut cause = finish_runs!(self.find_timeout_cause());
+        if cause == TimeoutCause::AppOrKeyCount {
+            let schedule = self.failure.result.schedule.clone();
+            finish_runs!(self.minimize_schedule(list_single_selections));
+            if self.failure.result.schedule != schedule
+                && finish_runs!(self.find_timeout_cause()) == TimeoutCause::App
+            {
+                cause = TimeoutCause::App;
+            }
+        }
+        match cause {
+            TimeoutCause::App => self.failure.status = FailureStatus::Reproduced,
+            TimeoutCause::AppOrKeyCount => self.failure.note = Some(MANY_KEYS_NOTE),
+            TimeoutCause::Unknown => self.failure.note = Some(FAILED_CONTROL_NOTE),
+            TimeoutCause::DelaysOrLoad => self.failure.set_explained_timeout(),
         }
         Ok(Some(()))
     }
@@ -237,7 +261,7 @@ impl Shrinker<'_> {
             return Ok(Some(()));
         }
         self.failure.status = FailureStatus::Reproduced;
-        self.minimize_schedule().await
+        self.minimize_schedule(list_simplifications).await
     }
 
     /// Returns whether one of up to `max_run_count` runs has the failure while no other run shares its resources.
@@ -261,9 +285,9 @@ impl Shrinker<'_> {
         Ok(Some(()))
     }
 
-    async fn minimize_schedule(&mut self) -> Result<Option<()>> {
+    async fn minimize_schedule(&mut self, list_candidates: CandidateLister) -> Result<Option<()>> {
         let mut tested = Vec::new();
-        while finish_runs!(self.simplify_schedule(&mut tested)) {}
+        while finish_runs!(self.simplify_schedule(list_candidates, &mut tested)) {}
         self.replay_schedule(FINAL_REPLAY_COUNT - self.failure.replay_count).await
     }
 
@@ -310,15 +334,18 @@ impl Shrinker<'_> {
     }
 
     /// Takes the first simpler schedule that fails about as often as the present one. Returns whether there was one.
-    async fn simplify_schedule(&mut self, tested: &mut Vec<Schedule>) -> Result<Option<bool>> {
+    async fn simplify_schedule(
+        &mut self,
+        list_candidates: CandidateLister,
+        tested: &mut Vec<Schedule>,
+    ) -> Result<Option<bool>> {
         let is_reliable = self.failure.failed_replay_count == self.failure.replay_count;
-        let (schedule, profile) = (&self.failure.result.schedule, &self.runner.profile);
-        let mut lists = list_simplifications(schedule, profile);
-        if self.failure.group.may_be_timeout() && self.depends_on_key_count() {
-            lists.extend(list_single_selections(schedule, profile));
-        }
-        for mut candidates in lists {
-            candidates.retain(|candidate| !tested.contains(candidate));
+        for mut candidates in list_candidates(&self.failure.result.schedule, &self.runner.profile) {
+            // A timeout without faults comes from the load of the other runs, and would replace the real failure.
+            let is_timeout = self.failure.group.may_be_timeout();
+            candidates.retain(|candidate| {
+                !(tested.contains(candidate) || (is_timeout && candidate.faults.is_empty()))
+            });
             tested.extend(candidates.iter().cloned());
             for result in finish_runs!(self.find_failed_runs(candidates.iter().collect(), false)) {
                 // The first run was selected for its failure, so only the others measure the rate.
@@ -335,27 +362,28 @@ impl Shrinker<'_> {
         Ok(Some(false))
     }
 
-    /// Whether the faults explain a timeout only if its test has many keys, which is unknown.
-    fn depends_on_key_count(&self) -> bool {
+    /// Blames the app only if the machine's load and the faults' own delays are both ruled out.
+    async fn find_timeout_cause(&self) -> Result<Option<TimeoutCause>> {
         let RunResult { schedule, excess_duration, .. } = &self.failure.result;
-        excess_duration.is_zero() && schedule.is_mild_per_key() && !schedule.is_mild(&self.runner.profile)
-    }
-
-    /// The machine's load and the faults' own delays must both be ruled out.
-    async fn is_timeout_caused_by_app(&self) -> Result<Option<bool>> {
-        let schedule = &self.failure.result.schedule;
-        let is_unexplained =
-            |result: &RunResult| schedule.is_mild(&self.runner.profile) || !result.excess_duration.is_zero();
-        if !is_unexplained(&self.failure.result)
+        if (excess_duration.is_zero() && !schedule.is_mild_per_key())
             || schedule.faults.is_empty()
             || self.failure.failed_replay_count + 1 < self.failure.replay_count
         {
-            return Ok(Some(false));
+            return Ok(Some(TimeoutCause::DelaysOrLoad));
         }
         let no_faults = schedule.replace_faults([]);
-        let failed_runs = finish_runs!(self.find_failed_runs(vec![schedule, &no_faults], true));
-        Ok(Some(
-            matches!(&failed_runs[..], [result] if result.schedule == *schedule && is_unexplained(result)),
-        ))
+        Ok(Some(match &finish_runs!(self.find_failed_runs(vec![schedule, &no_faults], true))[..] {
+            [result] if result.schedule == *schedule => {
+                if schedule.is_mild(&self.runner.profile) || !result.excess_duration.is_zero() {
+                    TimeoutCause::App
+                } else if schedule.is_mild_per_key() {
+                    TimeoutCause::AppOrKeyCount
+                } else {
+                    TimeoutCause::DelaysOrLoad
+                }
+            }
+            [_, _] => TimeoutCause::Unknown,
+            _ => TimeoutCause::DelaysOrLoad,
+        }))
     }
 }
