@@ -1,8 +1,12 @@
 """Request faults whose counts the controller commits. Paused supervisors stand for a controller with slow commits."""
 
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
+from uuid import uuid4
 
 import pytest
+
+from harness.conditions import require_setup, wait_until
+from harness.records import build_bet
 
 
 @pytest.fixture
@@ -29,3 +33,24 @@ def test_retry_does_not_overtake_an_attempt_that_waits_for_its_turn(cluster):
         attempts = [executor.submit(cluster.write_records, key="key") for _ in range(2)]
         wait(attempts, timeout=1)
     assert [attempt.result().status for attempt in attempts] == [429, 429]
+
+
+@pytest.mark.open_bug("the fault has not ended", is_intermittent=True)
+def test_fault_ends_by_its_count_after_a_reboot_of_its_gateway(start_cluster):
+    """It ends if the trace still has the selections from before the reboot."""
+    cluster = start_cluster(4, validator_count=4)
+    gateway_machine, other_machine = cluster.machines[:2]
+    cluster.inject_fault("refuse_write", key="selected", count=3)
+
+    def count_refusals(write_count):
+        return sum(
+            cluster.write_records([build_bet(uuid4().hex) | {"key": "selected"}]).status == 429
+            for _ in range(write_count)
+        )
+
+    require_setup(count_refusals(2) == 2, "a write was not refused")
+    gateway_machine.kill_processes()
+    cluster.start_machines([gateway_machine])
+    cluster.retry_write(timeout_s=120).require_body()
+    require_setup(count_refusals(3) == 1, "the count is not exact")
+    assert wait_until(lambda: not other_machine.get_state()["faults"], 5), "the fault has not ended"
