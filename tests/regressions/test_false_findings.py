@@ -144,6 +144,7 @@ def test_bet_that_is_refused_at_the_connection_limit(stack, start_network):
     require_setup(network.write_records(key="bet").status == 503, "the bet did not get 503")
     for connection in connections:
         connection.close()
+    require_setup(wait_until(lambda: network.call_node("/v1/status").status == 200, 30), "no connection was freed")
     network.save_draw("spin")
     time.sleep(1)
     network.save_records(key="bet")

@@ -49,8 +49,8 @@ impl RecentRecords {
         {
             self.unindexed.pop_front();
         }
-        if self.unindexed.capacity() > 2 * self.unindexed.len().max(MIN_RECORD_COUNT) {
-            self.unindexed.shrink_to_fit();
+        if self.unindexed.len() <= MIN_RECORD_COUNT {
+            self.unindexed.shrink_to(MIN_RECORD_COUNT * 5 / 4);
         }
         // A ring uses all of its capacity, so doubling would waste half of the memory.
         if self.unindexed.len() == self.unindexed.capacity() {
