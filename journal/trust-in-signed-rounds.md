@@ -64,6 +64,8 @@ On a machine that has had a replacement, a stale file therefore counts as incomp
 
 At first a replacement still signed due rounds. But one whose wall clock is ahead takes early rounds for due. Signing nothing stops the beacon only while another operator is down too, and draws wait then anyway.
 
+Without the comparison of tokens, the seeded model has a known draw that is not late in seed 314. With it, 10,000 seeds have none.
+
 One case counts as two lost files: the original signs early after it has resumed, and the replacement's process then resumes in turn. The higher token then belongs to the one that knows less.
 
 ## A lone drift signs nothing

@@ -26,6 +26,6 @@ a rule of the chain, that the shown round never decreases, and changing it would
 |---|---|
 | Admit draws on those rounds | All would be late, and an app with a stake forfeits each. |
 | Run the beacon on from the future round | It breaks drand's mapping from time to rounds. |
-| Reopen the rounds that nobody has signed, as [after a drift](round-of-ended-drift-is-not-late.md) | Each operator would have to fsync every partial before it sends it, and all three to answer, since any one may be the only honest signer. Heights would still show `missing`. Not tried. |
+| Reopen the rounds that nobody has signed, as [after a drift](round-of-ended-drift-is-not-late.md) | Operators now store each round before they sign it, but the first request for an old round stores all due ones. They would need one write per requested round, and all three would have to answer, since any one may be the only honest signer. Heights would still show `missing`. Not tried. |
 
 **Tests:** `test_draws_wait_after_long_clock_jump`, which is expected to fail.

@@ -22,6 +22,15 @@ honest leaders miss their deadlines. In some seeds the outage also changes the s
 
 The last change was dropped: as many seeds failed as without it, and the median beside a busy neighbor rose to 2.7 s.
 
-**Since [learners](../learners.md):** The 79% case leaves more idle time, and the search for a failing seed was stopped without a result. The case of a busy neighbor is unchanged.
+**Since [learners](../learners.md):** The 79% case leaves more idle time, and the search for a failing seed was stopped without a result. The case of a busy neighbor remains. There every check takes its time from ordering, so only spreading the checks helps, and that delays the draws.
+With seed 1, whose usual p99 is 281 ms:
 
-**Tests:** `the_draws_of_a_short_outage_do_not_wait_for_idle_time`, with 8 seeds.
+| Timeout of a short preview, in windows | p99 | Draws ready after |
+|---|---|---|
+| 2.5, as today | 874 ms | 7.0 s |
+| 4 | 380 ms | 10.7 s |
+| 8 | 350 ms | 19.9 s |
+
+The second row would close this bug, but the first test below requires the draws within 8 s. We have kept that limit.
+
+**Tests:** `the_draws_of_a_short_outage_do_not_wait_for_idle_time`, with 8 seeds. `the_end_of_an_outage_barely_slows_ordering_beside_a_busy_neighbor` is expected to fail.
