@@ -189,3 +189,12 @@ def test_first_attempt_is_not_saved_after_its_retry_was_refused(stack, start_net
     send_signal([pid], signal.SIGCONT)
     assert read_message(stack.enter_context(connection.makefile("rb")))[9:12] == b"503"
     assert network.get_status()["record_count"] == 1
+
+
+def test_third_gateway_takes_the_lease_after_a_removal(start_network):
+    network = start_network('gateways = 3\ndata_shards = 2\nretain = "24MiB"\nretry_window = "1s"\n')
+    remove_position(network, 0)
+    require_setup(wait_until(lambda: network.get_status(index=2)["first_position"], 60), "gateway 2 has no floor")
+    network.inject_fault("gateway_crash", gateways=[0, 1])
+    assert send_retry(network, "bet", index=2).status == 200
+    assert "the index ends at height 0," not in (network.directory / "logs/gateway-2.log").read_text()

@@ -127,8 +127,13 @@ impl Indexer {
         let index = self.retry_disk_operation(None, || self.open_index()).await?;
         self.wait_for_fence().await?;
         self.wait_for_blocks().await;
-        let index = self.discard_foreign_index(index).await?;
+        let mut index = self.discard_foreign_index(index).await?;
         loop {
+            // A gateway without a full copy indexes nothing while another one holds the lease.
+            if check_continuable(&self.gateway, &index).is_err() {
+                drop(index);
+                index = self.retry_disk_operation(None, || self.open_index()).await?;
+            }
             let status = self.gateway.client.get_status();
             match status.lease {
                 LeaseState::Own { generation } => {
@@ -147,7 +152,8 @@ impl Indexer {
         }
     }
 
-    /// Returns once this gateway holds the lease. It requests that only with a current index, so that it can serve it at once.
+    /// Returns once this gateway holds the lease, or needs it while `index` ends below the floor. It requests the lease only
+    /// with a current index, so that it can serve it at once.
     async fn follow_log(&mut self, index: &KeyFiles) -> anyhow::Result<()> {
         self.set_tenure(None);
         let gateway = self.gateway.clone();
@@ -163,6 +169,9 @@ impl Indexer {
             gateway.writes.table.remove_index();
             gateway.set_store_error(Store::KeyIndex, None);
             if *takeover.borrow_and_update() {
+                if check_continuable(&gateway, index).is_err() {
+                    return Ok(());
+                }
                 let height = gateway.client.get_status().committed_height;
                 self.retry_disk_operation(Some(index), || self.index_log(index, height)).await?;
                 if *takeover.borrow() && gateway.chain_index.read_readiness().check_ready().is_ok() {
