@@ -17,3 +17,15 @@ The forwarder passes the payload on without encoding it, which keeps it within t
 Otherwise each hostile validator could cause an encoding of 17 MiB per second.
 
 An invalid forwarded batch is no violation of its forwarder. If it were, a hostile writer could make the leader ignore the votes of honest validators.
+
+## The cost on the main job
+
+`bench --scenario hostile --duration 30s` on 4 cores of a shared machine, twice with each of the seeds 1 to 3, alternately. "After" also has the heartbeat, the least duration of views, the bound for lost votes,
+and the other changes of that hour. Each change was not measured by itself.
+
+| | p99 (ms) | Mean | Leader turns | Sum |
+|---|---|---|---|---|
+| Before (5e9d513f) | 62.5, 67.9, 70.4, 63.4, 71.2, 73.7 | 68.2 | 32, 34, 35, 29, 35, 35 | 200 |
+| After | 65.0, 72.3, 70.1, 70.7, 69.4, 69.3 | 69.5 | 32, 33, 34, 33, 33, 32 | 197 |
+
+Both differences are smaller than the spread between runs.
