@@ -9,6 +9,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -38,7 +39,8 @@ def parse_arguments() -> argparse.Namespace:
     add_option("stages", nargs="*", metavar="STAGE", help=f"{', '.join(all_stages)} (default: all but the last two)")
     add_option("--job", action="append", default=[], metavar="TEXT", help="run only the jobs whose name contains TEXT")
     add_option("--seed", type=int, metavar="N", help=f"each test's seed derives from N (default: {DEFAULT_SEED})")
-    add_option("--nightly", action="store_true", help="default to a random seed and to all stages")
+    nightly_help = "build with overflow checks, use no tmpfs, and default to a random seed and to all stages"
+    add_option("--nightly", action="store_true", help=nightly_help)
     add_option("--binary", type=lambda path: Path(path).resolve(), help="test this binary instead of building one")
     add_option("--update-durations", action="store_true", help="only copy the last run's times to tests/durations.tsv")
     arguments = parser.parse_intermixed_args()
@@ -135,8 +137,14 @@ def run_command() -> int:
     shutil.rmtree(OUTPUT_DIRECTORY, ignore_errors=True)
     OUTPUT_DIRECTORY.mkdir(parents=True)
     cores = sorted(os.sched_getaffinity(0))
-    binary_options = ["--binary", str(arguments.binary)] if arguments.binary else []
-    report = Report(OUTPUT_DIRECTORY, ["--seed", str(arguments.seed), *binary_options])
+    repeat_options = ["--seed", str(arguments.seed)]
+    if arguments.binary:
+        repeat_options += ["--binary", str(arguments.binary)]
+    if arguments.nightly:
+        repeat_options.append("--nightly")
+        os.environ.setdefault("CARGO_PROFILE_RELEASE_OVERFLOW_CHECKS", "true")
+        os.environ.setdefault("TMPDIR", tempfile.gettempdir())
+    report = Report(OUTPUT_DIRECTORY, repeat_options)
     try:
         if run_builds(arguments, cores, report):
             run_tests(arguments, cores, report)

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness.conditions import require_setup, wait_until
-from harness.processes import REPOSITORY
+from harness.processes import REPOSITORY, skip_without_loader
 
 FIXTURE = REPOSITORY / "crates/cli/tests/fixtures/release-0.5.0/one-machine"
 RECORDS = json.loads((FIXTURE / "responses.json").read_text())["records"]
@@ -112,13 +112,7 @@ def test_restore_outlasts_a_full_pipe_of_diagnostics(stopped_network, create_net
     copy = create_network("copy")
     libraries = " ".join(f"/absent/{index:0200}.so" for index in range(400))
     copy.environment["LD_PRELOAD"] = libraries
-    if (
-        b"cannot be preloaded"
-        not in subprocess.run(
-            [copy.binary, "--version"], env={"LD_PRELOAD": libraries}, capture_output=True, check=True
-        ).stderr
-    ):
-        pytest.skip("a static binary has no loader")
+    skip_without_loader()
     assert copy.launch_nodes("--from", stopped_network.directory, timeout_s=60).returncode == 0
 
 

@@ -8,6 +8,8 @@ from pathlib import Path
 
 import pytest
 
+from harness.processes import skip_without_loader
+
 
 @functools.cache
 def start_semaphore_owner(library_path):
@@ -24,6 +26,7 @@ def start_semaphore_owner(library_path):
 
 
 def build_clock_environment(offset_path):
+    skip_without_loader()
     library_paths = list(Path("/usr").glob("lib*/*/faketime/libfaketimeMT.so.1"))
     if not library_paths:
         pytest.skip("needs libfaketime")

@@ -8,6 +8,8 @@ import signal
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from harness.conditions import require_setup, wait_until
 
 REPOSITORY = Path(__file__).resolve().parents[3]
@@ -29,6 +31,12 @@ def require_success(result):
 def run_tool(*command, **options):
     """Returns the standard output of a command that must succeed."""
     return require_success(run_process(*command, **options)).stdout
+
+
+def skip_without_loader():
+    """For a test that sets LD_PRELOAD, which the packages' static binary ignores."""
+    if "cannot be preloaded" not in run_process(BINARY, "--version", env={"LD_PRELOAD": "/absent.so"}).stderr:
+        pytest.skip("a static binary has no loader")
 
 
 @contextlib.contextmanager
