@@ -182,6 +182,8 @@ def test_damaged_keys_without_a_seed_are_written_again(create_cluster, damage_ke
             damage_key(path)
         assert machine.boot_machine() is None, "the machine does not start"
         assert {path: path.read_bytes() for path in contents} == contents
+        # A quorum needs validators of both machines.
+        assert cluster.retry_write().status == 200
 
 
 @pytest.mark.parametrize(
@@ -200,8 +202,9 @@ def test_key_that_is_damaged_before_the_first_launch_is_named(create_cluster, ro
     machine = cluster.machines[0]
     path = machine.directory / f"keys/{role}-0.json"
     content = path.read_bytes()
-    alter_secrets(path, [secret])
-    assert f"keys/{path.name} is damaged" in (machine.boot_machine() or "it has started")
+    for damage_key in lambda path: alter_secrets(path, [secret]), KEY_DAMAGES["syntax"], KEY_DAMAGES["removal"]:
+        damage_key(path)
+        assert f"keys/{path.name} is damaged" in (machine.boot_machine() or "it has started")
     path.write_bytes(content)
     assert machine.boot_machine() is None
     assert path.read_bytes() == content

@@ -99,11 +99,12 @@ def test_operator_restart_flags_selected_draw(start_network):
     assert_timely_draw(network, receipt)
 
 
-def test_restored_backup_ignores_stored_leak_height(tmp_path, start_network):
-    """The operators keep their files, but the restored chain has other blocks up to the selected draw's height."""
+@pytest.mark.parametrize("omitted_names", [[], ["operators"]], ids=["whole", "without_operators"])
+def test_restored_backup_ignores_stored_leak_height(tmp_path, start_network, omitted_names):
+    """The operators keep their later files, but the restored chain has other blocks up to the height of the leak."""
     network = start_network('beacon_period = "1h"')
     network.stop_nodes()
-    shutil.copytree(network.directory, tmp_path / "backup", ignore=shutil.ignore_patterns("operators"))
+    shutil.copytree(network.directory, tmp_path / "backup", ignore=shutil.ignore_patterns(*omitted_names))
     network.start_nodes()
     network.save_values(range(100))
     network.inject_fault("leak_round", key="leak")

@@ -183,18 +183,28 @@ def test_refused_retry_is_abandoned_write(run):
     assert wait_until(lambda: "abandoned_write" in run.list_verdicts(), 60)
 
 
-def test_outage_hides_abandoned_write(run):
-    """An app whose backoff has grown to the length of the outage sends the same requests."""
+def abandon_write_after_outage(run, outage_s):
     run.lose_receipt(idempotency_key="lost")
     pause_id = run.inject_fault("pause", validators=[0, 1])
     crash_id = run.inject_fault("gateway_crash")
     with repeat_in_background(lambda: run.write_records(key="lost", timeout_s=1), 0.3):
-        time.sleep(5)
+        time.sleep(outage_s)
     run.end_fault(crash_id)
     require_setup(wait_until(lambda: run.write_records(key="lost").status == 503, 30), "no retry got 503")
     run.end_fault(pause_id)
+
+
+def test_write_is_only_suspected_to_be_abandoned_right_after_an_outage(run):
+    """An app whose backoff has grown to the length of the outage sends the same requests."""
+    abandon_write_after_outage(run, 5)
     time.sleep(4)
     assert_findings(run, {"suspected abandoned_write": 1})
+
+
+def test_outage_hides_abandoned_write(run):
+    abandon_write_after_outage(run, 30)
+    assert wait_until(lambda: run.call_control("/v1/findings").require_body()["findings"], 120, 1)
+    assert_findings(run, {"abandoned_write": 1})
 
 
 def test_crash_hides_refused_late_bet(start_run):

@@ -123,7 +123,8 @@ def list_machine_indexes(network, pids):
     return [index for index, machine in enumerate(network.descriptor["machines"]) if machine["host"] in hosts]
 
 
-def test_runs_share_a_cluster_and_remove_their_jobs(cluster):
+@pytest.mark.parametrize("has_gateway", [False, True])
+def test_runs_share_a_cluster_and_remove_their_jobs(cluster, has_gateway):
     runs = [cluster.start_run(CLIENT_COUNT) for _ in range(3)]
     networks = [run.read_network() for run in runs]
     assert [job["Status"] for job in cluster.call_api("/v1/jobs")] == ["running"] * 3
@@ -133,9 +134,8 @@ def test_runs_share_a_cluster_and_remove_their_jobs(cluster):
 
     # Nomad restarts a task that is killed, and it joins again with its data.
     join_pids = cluster.list_join_pids()
-    # A gateway's machine takes its part of the trace with it, which rightly makes the run inconclusive.
-    trees = [tree for tree in map(list_process_tree, join_pids) if not any(map(is_gateway, tree))]
-    assert len(trees) == len(join_pids) - len(networks)
+    trees = [tree for tree in map(list_process_tree, join_pids) if any(map(is_gateway, tree)) == has_gateway]
+    assert len(trees) == (len(networks) if has_gateway else len(join_pids) - len(networks))
     restarted_indexes = [list_machine_indexes(network, trees[0]) for network in networks]
     assert sorted(map(len, restarted_indexes)) == [0, 0, 1]
     send_signal(trees[0], signal.SIGKILL)
@@ -147,6 +147,9 @@ def test_runs_share_a_cluster_and_remove_their_jobs(cluster):
     pids = cluster.list_task_pids()
     for run, network, indexes in zip(runs, networks, restarted_indexes, strict=True):
         expected = network.get_timeline_verdicts(indexes)
+        # A gateway's machine takes its part of the trace with it.
+        if has_gateway and indexes:
+            expected |= {"requests": "inconclusive"}
         report = run.finish_run()
         assert get_unpassed_verdicts(report) == expected
         assert report["verdict"] == ("inconclusive" if expected else "passed")

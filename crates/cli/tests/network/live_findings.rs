@@ -175,13 +175,21 @@ fn tight_loop_is_a_retry_storm_and_equal_requests_of_many_clients_are_not() {
         if index == 0 {
             std::thread::sleep(Duration::from_millis(100));
         }
+        if index == 59 {
+            let suspected = summarize_suspected(&list_findings(network, &[]));
+            assert_eq!(suspected, json!([["retry_storm", [], "refuse_write"]]));
+        }
     }
     let list = list_findings(network, &[]);
     assert_eq!(summarize_findings(&list), json!([["retry_storm", [], "refuse_write"]]));
     assert_eq!(["key", "idempotency_key"].map(|name| &list["findings"][0][name]), ["a", "storm"]);
 
     let connection = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
-    for _ in 0..501 {
+    for index in 0..501 {
+        if index == 200 {
+            let suspected = summarize_suspected(&list_findings(network, &["--key", "c"]));
+            assert_eq!(suspected, json!([["retry_storm", [], "refuse_read"]]));
+        }
         assert!(
             connection
                 .get(format!("{url}/v1/records?key=c"))
