@@ -181,12 +181,20 @@ impl Connection<'_> {
         plain_path: Option<&str>,
         answer: &(impl Fn(Request<Body>) -> Answer + Sync),
     ) -> Result<(), ConnectionEnd> {
-        let start_time = Instant::now();
-        let header_deadline = start_time + IDLE_TIMEOUT;
-        self.idle_start_time = (plain_path.is_some() && self.input.is_empty()).then_some(start_time);
-        if self.input.is_empty() && !self.read_until(1, IDLE_TIMEOUT).await? {
-            return Err(ConnectionEnd::Closed);
+        let header_deadline = Instant::now() + IDLE_TIMEOUT;
+        loop {
+            // Empty lines before a request are no part of it (RFC 9112, section 2.2), so its age excludes them.
+            self.input.drain(..self.input.iter().take_while(|byte| matches!(byte, b'\r' | b'\n')).count());
+            if !self.input.is_empty() {
+                break;
+            }
+            let time = Instant::now();
+            self.idle_start_time = plain_path.map(|_| time);
+            if time >= header_deadline || !self.read_until(1, header_deadline - time).await? {
+                return Err(ConnectionEnd::Closed);
+            }
         }
+        self.idle_start_time = None;
         self.input_times.start_request(self.input.len());
         let report_input = |input: &[u8], times: &mut InputTimes| {
             if let Some(path) = plain_path {

@@ -65,3 +65,26 @@ fn age_includes_the_upload_in_each_form_of_request() {
         assert!(read_age_ms(&mut stream) >= MIN_AGE_MS, "body_bytes={body_bytes}");
     }
 }
+
+#[test]
+fn age_excludes_an_empty_line_after_the_previous_request() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let _runtime = start_server(listener);
+    // hyper serves a request with `Expect`.
+    for (body_bytes, header) in [(2, ""), (100_000, ""), (2, "Expect: 100-continue\r\n")] {
+        let head =
+            format!("POST / HTTP/1.1\r\nHost: localhost\r\n{header}Content-Length: {body_bytes}\r\n\r\n");
+        let (request, mut stream) = (head + &"x".repeat(body_bytes), TcpStream::connect(address).unwrap());
+        stream.write_all(format!("{request}\r\n").as_bytes()).unwrap();
+        read_age_ms(&mut stream);
+        let start_time = std::time::Instant::now();
+        std::thread::sleep(4 * DELAY);
+        stream.write_all(request.as_bytes()).unwrap();
+        let age_ms = read_age_ms(&mut stream);
+        assert!(
+            age_ms + MIN_AGE_MS < start_time.elapsed().as_millis(),
+            "body_bytes={body_bytes}, header={header}"
+        );
+    }
+}
