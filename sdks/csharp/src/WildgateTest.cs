@@ -22,7 +22,7 @@ public sealed partial class WildgateTest
 
     public WildgateTest(WildgateNetwork network, string name)
     {
-        (Network, this.name) = (network, name[..Math.Min(name.Length, MaxNameLength)]);
+        (Network, this.name) = (network, ReplaceUnpairedSurrogates(name[..Math.Min(name.Length, MaxNameLength)]));
         var prefix = SeparatorPattern.Replace(name, "_");
         var hash = Convert.ToHexStringLower(SHA256.HashData(Encoding.UTF8.GetBytes(name)));
         Key = $"{prefix[..Math.Min(prefix.Length, MaxKeyPrefixLength)].Trim('_')}-{hash[..8]}";
@@ -44,7 +44,7 @@ public sealed partial class WildgateTest
     {
         lock (keys)
         {
-            if (keyByteCount < MaxTotalKeyBytes && keys.Add(key))
+            if (keyByteCount < MaxTotalKeyBytes && keys.Add(ReplaceUnpairedSurrogates(key)))
             {
                 keyByteCount += Encoding.UTF8.GetByteCount(key) + 1;
             }
@@ -76,6 +76,9 @@ public sealed partial class WildgateTest
             return isFailed ? $"{Network}; the faults are unknown: {error.Message}" : null;
         }
     }
+
+    /// <summary>The JSON encoder refuses them, and a report must not fail its test.</summary>
+    private static string ReplaceUnpairedSurrogates(string text) => Encoding.UTF8.GetString(Encoding.UTF8.GetBytes(text));
 
     internal static void NoteKey(string? key)
     {

@@ -171,6 +171,22 @@ internal static class NetworkTests
         CheckEqual(false, outputs[1].Contains("repeated_draw_id"));
     }
 
+    public static async Task TestKeepsItsResultWithAnUnpairedSurrogateInItsNameOrKey()
+    {
+        await using var fixture = new WildgateFixture { Options = Options };
+        foreach (var name in new[] { "a" + string.Concat(Enumerable.Repeat("\U0001F600", 300)), "name \ud83d" })
+        {
+            List<string> outputs = [];
+            await fixture.RunTestAsync(_ => Task.CompletedTask, outputs.Add, name);
+            await CheckThrowsAsync<FormatException>(() => fixture.RunTestAsync(test =>
+            {
+                test.AddKey("\ud83d");
+                throw new FormatException();
+            }, outputs.Add, name));
+            CheckEqual(false, outputs.Single().Contains("the faults are unknown"));
+        }
+    }
+
     public static async Task NetworkOutlivesAGarbageCollection()
     {
         static async Task<(WildgateClient, NetworkDescriptor)> StartNetworkAsync()
