@@ -3,7 +3,7 @@
 Three bugs had one cause: a client knew too little about the log behind a response. A `get_draw` after a failover got 404 for a draw that the client had read,
 a descending read skipped records, and readers stayed on a gateway that was cut off from the validators.
 
-**Invariant:** a client sends no read to a gateway whose known height is below one that it has learned from any gateway.
+**The first invariant:** a client sends no read to a gateway whose known height is below one that it has learned from any gateway.
 
 ## Where the height comes from
 
@@ -31,3 +31,22 @@ Open streams and load balancers see no header. So after 40 s, which is beyond th
 
 Reads from an isolated gateway can still be old: for 5 s, for one further probe interval, and for as long as the client reaches no better gateway. Ruling that out
 would take a quorum's confirmation of each read, which an outage does not give.
+
+## The check moves to each response
+
+A model tester broke the first invariant in three ways: [a 404 had no progress headers](bugs/cut-off-gateway-answers-final-404.md), [one URL can be several gateways](bugs/sdk-reads-backward-behind-load-balancer.md),
+and [an error can hold a receipt](bugs/read-lacks-receipt-of-reused-key.md). It was about requests and URLs, and the promise is about responses.
+
+**Invariant:** the app gets no result of a read, whatever its status, that may lack a height which the client had learned before it sent the read.
+
+| Option | Result |
+|---|---|
+| Compare the response's `Wildgate-Height` | It is an upper bound. A node that appends between the handler's read and the header passes with the old page, and that is the very moment at which a read follows its receipt. |
+| Read `Wildgate-Height` before the handler | The client then learns less than the body shows, and the next read can go backward. |
+| Send the least height, and let the node answer 503 | It is exact too. But the trace gets refusals, which the findings judge, and the check of a stalled gateway stays in the SDKs anyway. |
+| **A second header, `Wildgate-Start-Height`** | The client compares the lower bound and learns the upper one. One node always passes, since its height never falls. |
+
+Only the last was built. The probe of `/readyz` before the first read from another URL stays, so that the trace has few reads that the app has not seen.
+
+Costs: one more header and one more read lock per read. A discarded response costs a backoff of 25 to 50 ms at first. A client cannot tell a lagging gateway from a new network
+at the same URL, so its reads wait until that has the old height, or time out. A balancer that keeps a connection on one gateway gives the retry the same gateway, so the read waits for it.

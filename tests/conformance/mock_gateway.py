@@ -17,6 +17,7 @@ class Response:
     """What follows `HTTP/1.0 `. If it is empty, nothing is sent."""
     is_held: bool = False
     """Whether the connection stays open until the client closes it."""
+    delay_ms: int = 0
 
 
 @dataclass(frozen=True)
@@ -42,6 +43,7 @@ def create_server(mock: MockGateways, gateway_index: int) -> ThreadingHTTPServer
             headers = {name.lower(): value.encode("latin-1").decode() for name, value in self.headers.items()}
             mock.requests.append(Request(gateway_index, f"{self.command} {self.path}", headers, body, time.monotonic()))
             response = mock.responses.popleft() if mock.responses else Response(UNEXPECTED_REQUEST_RESPONSE)
+            time.sleep(response.delay_ms / 1000)
             if response.text:
                 self.wfile.write(f"HTTP/1.0 {response.text}".encode())
             if response.is_held:

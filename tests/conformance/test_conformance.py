@@ -34,7 +34,7 @@ def expand_records(records):
 
 def create_response(exchange):
     text = DEFINITIONS["responses"].get(exchange["response"], exchange["response"])
-    return Response(text, exchange.get("is_held", exchange["response"] == "hang"))
+    return Response(text, exchange.get("is_held", exchange["response"] == "hang"), exchange.get("response_delay_ms", 0))
 
 
 def parse_age_ms(request):

@@ -9,9 +9,11 @@ use wildgate_types::{
 };
 
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
-/// On a successful read: the node's committed height, which covers all of the response but a stream's events.
+/// On the result of a read: the node's committed height before the read. The response lacks nothing up to it.
+pub const START_HEIGHT_HEADER: &str = "wildgate-start-height";
+/// On the result of a read: the node's committed height, which covers all of the response but a stream's events.
 pub const HEIGHT_HEADER: &str = "wildgate-height";
-/// On a successful read: present if the node has seen no recent commit.
+/// On the result of a read: present if the node has seen no recent commit.
 pub const STALLED_HEADER: &str = "wildgate-stalled";
 
 /// States that the records of one request are saved at consecutive positions.

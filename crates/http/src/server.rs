@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
-use axum::http::{Method, Request, StatusCode, header};
+use axum::http::{HeaderName, Method, Request, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::future::{BoxFuture, Either};
 use futures::{FutureExt, TryStreamExt};
@@ -16,7 +16,7 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tower::{Layer, ServiceExt};
 use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
-use wildgate_api::{PROBLEM_CONTENT_TYPE, Problem};
+use wildgate_api::{HEIGHT_HEADER, PROBLEM_CONTENT_TYPE, Problem, STALLED_HEADER, START_HEIGHT_HEADER};
 use wildgate_node::HttpAccess;
 
 use crate::connection::{ConnectionAdmission, serve_connection};
@@ -90,7 +90,9 @@ fn build_cors_layer() -> CorsLayer {
         .allow_headers(AllowHeaders::mirror_request())
         .allow_credentials(true)
         .allow_private_network(true)
-        .expose_headers([header::RETRY_AFTER])
+        .expose_headers(
+            ["retry-after", START_HEIGHT_HEADER, HEIGHT_HEADER, STALLED_HEADER].map(HeaderName::from_static),
+        )
         .max_age(PREFLIGHT_MAX_AGE)
 }
 

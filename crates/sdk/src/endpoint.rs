@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use reqwest::{Method, RequestBuilder, Response, StatusCode, header};
 use serde::de::{DeserializeOwned, IgnoredAny};
-use wildgate_api::{HEIGHT_HEADER, Problem, STALLED_HEADER, Status};
+use wildgate_api::{HEIGHT_HEADER, Problem, STALLED_HEADER, START_HEIGHT_HEADER, Status};
 use wildgate_node::INSTANCE_HEADER;
 use wildgate_node::build_http_client;
 use wildgate_trace::{INTERNAL_USER_AGENT, SDK_USER_AGENT};
@@ -98,26 +98,27 @@ impl HttpEndpoint {
         Ok(())
     }
 
-    /// One attempt. It fails if `server` lacks a height that another has shown, so that no read goes backward.
+    /// One attempt. It fails if the response, an error too, may lack a height that the client has learned.
     pub async fn send_read(&self, server: &Server, path: &str) -> Result<Response, Error> {
         let min_height = self.pool.get_max_height();
         if server.get_height() < min_height {
             self.fetch_height(server).await?;
         }
-        check_height(server, min_height)?;
-        let response = send_request(self.build_request(server, Method::GET, path)).await?;
+        check_height(server, server.get_height(), min_height)?;
+        let response = self.build_request(server, Method::GET, path).send().await?;
         let headers = response.headers();
-        if let Some(height) = headers.get(HEIGHT_HEADER).and_then(|value| value.to_str().ok()?.parse().ok()) {
-            server.raise_height(Height(height));
-        }
+        let parse_height = |name| headers.get(name)?.to_str().ok()?.parse().ok().map(Height);
+        // Behind a load balancer, each response can come from another gateway.
+        check_height(server, parse_height(START_HEIGHT_HEADER).unwrap_or(min_height), min_height)?;
+        server.raise_height(parse_height(HEIGHT_HEADER).unwrap_or_default());
         // Unless another gateway is ahead, the whole network may be stalled, and reads continue.
         if headers.contains_key(STALLED_HEADER) && self.pool.claim_probe() {
             for other in self.pool.servers.iter().filter(|other| other.index != server.index) {
                 let _ = tokio::time::timeout(PROBE_TIMEOUT, self.fetch_height(other)).await;
-                check_height(server, other.get_height())?;
+                check_height(server, server.get_height(), other.get_height())?;
             }
         }
-        Ok(response)
+        check_status(response).await
     }
 
     pub async fn get_status(&self, deadline: Deadline) -> Result<Status, Error> {
@@ -142,8 +143,7 @@ impl HttpEndpoint {
     }
 }
 
-fn check_height(server: &Server, min_height: Height) -> Result<(), Error> {
-    let height = server.get_height();
+fn check_height(server: &Server, height: Height, min_height: Height) -> Result<(), Error> {
     if height < min_height {
         let detail = format!("{} is at height {height}; expected at least {min_height}", server.url);
         return Err(Problem::create_unavailable(detail).with_retry_after(0).into());
@@ -168,7 +168,10 @@ async fn read_json_body(response: Response) -> Result<Bytes, Error> {
 
 /// One attempt. An error status becomes `Error::Problem`.
 pub(crate) async fn send_request(request: RequestBuilder) -> Result<Response, Error> {
-    let response = request.send().await?;
+    check_status(request.send().await?).await
+}
+
+async fn check_status(response: Response) -> Result<Response, Error> {
     if response.status().is_success() {
         return Ok(response);
     }

@@ -455,6 +455,11 @@ impl Client {
         if !result.as_ref().is_err_and(Error::is_outcome_unknown) {
             std::mem::forget(guard);
         }
+        if let Err(Error::Problem(problem)) = &result
+            && let Some(receipt) = &problem.receipt
+        {
+            server.raise_height(receipt.height);
+        }
         if let Ok(receipt) = &result {
             server.record_height(receipt.height);
             self.unresolved_rounds.lock().remove(key);

@@ -34,6 +34,7 @@ pub use drand::{RoundSource, build_drand_router};
 pub use index::ChainIndex;
 pub use joining::refuse_requests_during;
 pub use openapi::build_openapi_document;
+pub use progress::is_read_result;
 pub use query::{DEFAULT_PAGE_LIMIT, QueryParameters};
 pub use read_trace::{ReadCursor, trace_app_reads};
 pub use readiness::{Readiness, Store};

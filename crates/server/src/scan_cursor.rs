@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::response::Response;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use wildgate_api::Problem;
 use wildgate_api::schema::Order;
 use wildgate_types::Position;
@@ -18,6 +18,7 @@ use crate::scan::{Chunk, Scan};
 use crate::shared_scan::Subscription;
 
 const PROGRESS_COUNT_PER_WINDOW: u32 = 8;
+const MIN_PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) async fn read_ordered_page(
     reader: ReadState,
@@ -32,9 +33,17 @@ pub(crate) async fn read_ordered_page(
 /// Under `retain`, the position of a filtered stream's last event can be removed, although the client has missed nothing.
 /// So a stream without matches states how far it has scanned.
 struct StreamProgress {
-    interval: Duration,
+    start_time: Instant,
+    max_interval: Duration,
     scanned_position: Arc<AtomicU64>,
     stated_position: Position,
+}
+
+impl StreamProgress {
+    /// It doubles from the start, so that a stream has stated its progress in the second half of any duration.
+    fn get_interval(&self) -> Duration {
+        self.start_time.elapsed().max(MIN_PROGRESS_INTERVAL).min(self.max_interval)
+    }
 }
 
 pub(crate) struct ScanCursor {
@@ -52,7 +61,8 @@ impl ScanCursor {
         let is_filtered_stream = scan.format.page_name.is_none() && !scan.filter.is_empty();
         let window_s = reader.index.read_retained().retention.retry_window_s.filter(|_| is_filtered_stream);
         let progress = window_s.map(|window_s| StreamProgress {
-            interval: Duration::from_secs(window_s.max(1).into()) / PROGRESS_COUNT_PER_WINDOW,
+            start_time: Instant::now(),
+            max_interval: Duration::from_secs(window_s.max(1).into()) / PROGRESS_COUNT_PER_WINDOW,
             scanned_position: Arc::default(),
             stated_position: scan.position,
         });
@@ -125,7 +135,7 @@ impl ScanCursor {
                 let chunks = subscription.get_or_insert_with(subscribe);
                 let chunk = match progress {
                     None => chunks.recv().await,
-                    Some(progress) => match timeout(progress.interval, chunks.recv()).await {
+                    Some(progress) => match timeout(progress.get_interval(), chunks.recv()).await {
                         Ok(chunk) => chunk,
                         Err(_) => {
                             // Read first: a chunk with earlier matches is in the channel by then.

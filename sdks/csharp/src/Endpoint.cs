@@ -1,4 +1,5 @@
 using System.Net;
+using System.Net.Http.Headers;
 using System.Text;
 using System.Text.Json;
 using System.Text.RegularExpressions;
@@ -6,7 +7,11 @@ using System.Text.RegularExpressions;
 namespace Wildgate;
 
 /// <summary>A header whose value is null is omitted.</summary>
-internal sealed record Request(HttpMethod Method, string Path, byte[]? Body = null, (string Name, string? Value)[]? Headers = null);
+internal sealed record Request(HttpMethod Method, string Path, byte[]? Body = null, (string Name, string? Value)[]? Headers = null)
+{
+    /// <summary>Gets the headers of a response with any status, and throws to discard it.</summary>
+    public Func<HttpResponseHeaders, Task>? CheckResponseAsync { get; init; }
+}
 
 /// <summary>Single attempts of HTTP requests to one server. Thread-safe.</summary>
 internal sealed class Endpoint : IDisposable
@@ -43,22 +48,19 @@ internal sealed class Endpoint : IDisposable
 
     public void Dispose() => connectionPool.Dispose();
 
-    public async Task<T> RequestJsonAsync<T>(Request request, TimeSpan timeout, CancellationToken cancellationToken) =>
-        (await RequestWithHeadersAsync<T>(request, timeout, cancellationToken).ConfigureAwait(false)).Body;
-
-    public Task<(T Body, HttpResponseMessage Response)> RequestWithHeadersAsync<T>(Request request, TimeSpan timeout, CancellationToken cancellationToken) =>
+    public Task<T> RequestJsonAsync<T>(Request request, TimeSpan timeout, CancellationToken cancellationToken) =>
         SendRequestAsync(request, timeout, async (response, attemptToken) =>
         {
             using (response)
             {
                 var body = await ReadBodyAsync(response, mustBeJson: true, attemptToken).ConfigureAwait(false);
-                return (Json.Parse<T>(body, $"{request.Method} {Url}{request.Path}"), response);
+                return Json.Parse<T>(body, $"{request.Method} {Url}{request.Path}");
             }
         }, cancellationToken);
 
     /// <summary><paramref name="timeout"/> applies until the headers have arrived.</summary>
-    public Task<HttpResponseMessage> OpenStreamAsync(string path, TimeSpan timeout, CancellationToken cancellationToken) =>
-        SendRequestAsync(new(HttpMethod.Get, path), timeout, (response, _) => Task.FromResult(response), cancellationToken);
+    public Task<HttpResponseMessage> OpenStreamAsync(Request request, TimeSpan timeout, CancellationToken cancellationToken) =>
+        SendRequestAsync(request, timeout, (response, _) => Task.FromResult(response), cancellationToken);
 
     private async Task<T> SendRequestAsync<T>(
         Request request, TimeSpan timeout, Func<HttpResponseMessage, CancellationToken, Task<T>> readResponse, CancellationToken cancellationToken)
@@ -76,6 +78,15 @@ internal sealed class Endpoint : IDisposable
         try
         {
             var response = await generation.Invoker.SendAsync(message, attempt.Token).ConfigureAwait(false);
+            try
+            {
+                await (request.CheckResponseAsync?.Invoke(response.Headers) ?? Task.CompletedTask).ConfigureAwait(false);
+            }
+            catch
+            {
+                response.Dispose();
+                throw;
+            }
             return response.IsSuccessStatusCode
                 ? await readResponse(response, attempt.Token).ConfigureAwait(false)
                 : throw await ReadProblemAsync(response, attempt.Token).ConfigureAwait(false);

@@ -48,7 +48,7 @@ internal static class GatewayAddress
         }
         try
         {
-            (await gateway.OpenStreamAsync("/v1/evidence", ProbeTimeout, cancellationToken).ConfigureAwait(false)).Dispose();
+            (await gateway.OpenStreamAsync(new(HttpMethod.Get, "/v1/evidence"), ProbeTimeout, cancellationToken).ConfigureAwait(false)).Dispose();
         }
         catch (ApiException)
         {

@@ -1,4 +1,5 @@
 using System.Collections.Concurrent;
+using System.Net.Http.Headers;
 
 namespace Wildgate;
 
@@ -35,6 +36,9 @@ internal sealed class GatewayPool(IReadOnlyList<Endpoint> endpoints) : IDisposab
         }
     }
 
+    /// <summary>No later read is below <paramref name="height"/>.</summary>
+    public void RaiseHeight(Endpoint endpoint, long height) => heights.AddOrUpdate(endpoint, height, (_, previous) => Math.Max(previous, height));
+
     /// <summary>For a stream of <paramref name="endpoint"/> that has ended.</summary>
     public void LeaveGateway(Endpoint endpoint)
     {
@@ -49,9 +53,11 @@ internal sealed class GatewayPool(IReadOnlyList<Endpoint> endpoints) : IDisposab
     public Task<T> RepeatRequestAsync<T>(
         Func<Endpoint, TimeSpan, Task<T>> sendAttempt, Deadline deadline, HttpMethod method, string path, CancellationToken cancellationToken)
     {
+        List<Exception> errors = [];
+
         async Task<T> SendToEachAsync(TimeSpan timeout)
         {
-            List<Exception> errors = [];
+            errors.Clear();
             var index = currentIndex;
             do
             {
@@ -67,42 +73,41 @@ internal sealed class GatewayPool(IReadOnlyList<Endpoint> endpoints) : IDisposab
                 currentIndex = index = (index + 1) % endpoints.Count;
             }
             while (errors.Count < endpoints.Count && !deadline.HasPassed);
-            // This failure decides whether, when and with which timeout the attempts repeat.
-            throw errors.MaxBy(error => (!IsAccessRefused(error), Retry.GetRetryAfter(error), Retry.IsAttemptTimeout(error)))!;
+            // This failure decides whether and when the attempts repeat.
+            throw errors.MaxBy(error => (!IsAccessRefused(error), Retry.GetRetryAfter(error)))!;
         }
 
-        return Retry.RepeatRequestAsync(SendToEachAsync, deadline, $"{method} {endpoints[currentIndex].Url}{path}", cancellationToken);
+        return Retry.RepeatRequestAsync(
+            SendToEachAsync, deadline, $"{method} {endpoints[currentIndex].Url}{path}", cancellationToken, () => errors.Any(Retry.IsAttemptTimeout));
     }
 
     public Task<(Endpoint, HttpResponseMessage)> OpenStreamAsync(string path, Deadline deadline, CancellationToken cancellationToken) =>
-        RepeatReadAsync(async (endpoint, timeout) =>
-        {
-            var response = await endpoint.OpenStreamAsync(path, timeout, cancellationToken).ConfigureAwait(false);
-            return ((endpoint, response), response);
-        }, deadline, path, cancellationToken);
+        RepeatReadAsync(
+            async (endpoint, request, timeout) => (endpoint, await endpoint.OpenStreamAsync(request, timeout, cancellationToken).ConfigureAwait(false)),
+            deadline, new(HttpMethod.Get, path), cancellationToken);
 
     public Task<T> GetJsonAsync<T>(string path, Deadline deadline, CancellationToken cancellationToken) => GetJsonAsync<T>(path, null, deadline, cancellationToken);
 
     public Task<T> GetJsonAsync<T>(string path, string? operation, Deadline deadline, CancellationToken cancellationToken)
     {
         Request request = new(HttpMethod.Get, path, Headers: [("Wildgate-Operation", Endpoint.CheckHeaderValue("Operation", operation))]);
-        return RepeatReadAsync(async (endpoint, timeout) =>
+        return RepeatReadAsync(async (endpoint, checkedRequest, timeout) =>
         {
-            var (body, response) = await endpoint.RequestWithHeadersAsync<T>(request, timeout, cancellationToken).ConfigureAwait(false);
+            var body = await endpoint.RequestJsonAsync<T>(checkedRequest, timeout, cancellationToken).ConfigureAwait(false);
             if (body is NetworkStatus status)
             {
                 RecordHeight(endpoint, status.CommittedHeight);
             }
-            return (body, response);
-        }, deadline, path, cancellationToken);
+            return body;
+        }, deadline, request, cancellationToken);
     }
 
     /// <summary>Another server may have taken a gateway's address, so such a refusal is final only if all gateways answer so.</summary>
     private static bool IsAccessRefused(Exception error) => error is ApiException { Status: 401 or 403 or 421 };
 
-    /// <summary>Skips a gateway that lacks a height which another has shown, so that no read goes backward.</summary>
+    /// <summary>An attempt fails if its response, an error too, may lack a height that the client has learned.</summary>
     private Task<T> RepeatReadAsync<T>(
-        Func<Endpoint, TimeSpan, Task<(T, HttpResponseMessage)>> sendAttempt, Deadline deadline, string path, CancellationToken cancellationToken) =>
+        Func<Endpoint, Request, TimeSpan, Task<T>> sendAttempt, Deadline deadline, Request request, CancellationToken cancellationToken) =>
         RepeatRequestAsync(async (endpoint, timeout) =>
         {
             var minHeight = endpoints.Max(other => heights[other]);
@@ -110,34 +115,27 @@ internal sealed class GatewayPool(IReadOnlyList<Endpoint> endpoints) : IDisposab
             {
                 await FetchHeightAsync(endpoint, timeout, cancellationToken).ConfigureAwait(false);
             }
-            CheckHeight(endpoint, minHeight);
-            var (result, response) = await sendAttempt(endpoint, timeout).ConfigureAwait(false);
-            if (response.Headers.TryGetValues("Wildgate-Height", out var values) && long.TryParse(values.First(), out var height))
-            {
-                RaiseHeight(endpoint, height);
-            }
-            try
-            {
-                if (response.Headers.Contains("Wildgate-Stalled"))
-                {
-                    await CheckStalledGatewayAsync(endpoint, cancellationToken).ConfigureAwait(false);
-                }
-                return result;
-            }
-            catch
-            {
-                response.Dispose();
-                throw;
-            }
-        }, deadline, HttpMethod.Get, path, cancellationToken);
+            CheckHeight(endpoint, heights[endpoint], minHeight);
 
-    private void RaiseHeight(Endpoint endpoint, long height) => heights.AddOrUpdate(endpoint, height, (_, previous) => Math.Max(previous, height));
+            Task CheckProgressAsync(HttpResponseHeaders headers)
+            {
+                // Behind a load balancer, each response can come from another gateway.
+                CheckHeight(endpoint, ParseHeight(headers, "Wildgate-Start-Height") ?? minHeight, minHeight);
+                RaiseHeight(endpoint, ParseHeight(headers, "Wildgate-Height") ?? 0);
+                return headers.Contains("Wildgate-Stalled") ? CheckStalledGatewayAsync(endpoint, cancellationToken) : Task.CompletedTask;
+            }
 
-    private void CheckHeight(Endpoint endpoint, long minHeight)
+            return await sendAttempt(endpoint, request with { CheckResponseAsync = CheckProgressAsync }, timeout).ConfigureAwait(false);
+        }, deadline, HttpMethod.Get, request.Path, cancellationToken);
+
+    private static long? ParseHeight(HttpResponseHeaders headers, string name) =>
+        headers.TryGetValues(name, out var values) && long.TryParse(values.First(), out var height) ? height : null;
+
+    private static void CheckHeight(Endpoint endpoint, long height, long minHeight)
     {
-        if (heights[endpoint] < minHeight)
+        if (height < minHeight)
         {
-            throw new ApiException(503, $"{endpoint.Url} is at height {heights[endpoint]}; expected at least {minHeight}");
+            throw new ApiException(503, $"{endpoint.Url} is at height {height}; expected at least {minHeight}");
         }
     }
 
@@ -169,7 +167,7 @@ internal sealed class GatewayPool(IReadOnlyList<Endpoint> endpoints) : IDisposab
         {
             await FetchHeightAsync(endpoint, ProbeTimeout, cancellationToken).ConfigureAwait(ConfigureAwaitOptions.SuppressThrowing);
             cancellationToken.ThrowIfCancellationRequested();
-            CheckHeight(stalled, heights[endpoint]);
+            CheckHeight(stalled, heights[stalled], heights[endpoint]);
         }
     }
 }

@@ -41,7 +41,7 @@ internal static class Retry
 
     /// <summary>Repeats <paramref name="sendAttempt"/>, whose argument is its timeout, until it succeeds, is refused, or the deadline has passed.</summary>
     public static async Task<T> RepeatRequestAsync<T>(
-        Func<TimeSpan, Task<T>> sendAttempt, Deadline deadline, string description, CancellationToken cancellationToken)
+        Func<TimeSpan, Task<T>> sendAttempt, Deadline deadline, string description, CancellationToken cancellationToken, Func<bool>? hasTimedOut = null)
     {
         var (backoff, attemptTimeout) = (FirstDelay, FirstAttemptTimeout);
         Exception? cause = null;
@@ -56,7 +56,7 @@ internal static class Retry
             {
                 cause = error;
             }
-            attemptTimeout *= IsAttemptTimeout(cause) ? 2 : 1;
+            attemptTimeout *= (hasTimedOut?.Invoke() ?? IsAttemptTimeout(cause)) ? 2 : 1;
             var delay = new TimeSpan(Math.Max(Random.Shared.NextInt64(backoff.Ticks / 2, backoff.Ticks), GetRetryAfter(cause).Ticks));
             await WaitForDurationAsync(deadline.LimitDuration(delay), cancellationToken).ConfigureAwait(false);
             backoff = new(Math.Min(2 * backoff.Ticks, MaxDelay.Ticks));

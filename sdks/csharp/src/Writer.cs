@@ -192,6 +192,11 @@ internal sealed partial class Writer(GatewayPool gateways, TimeSpan timeout)
                 unresolvedHashes.AddOrUpdate(key, bodyHash, (_, previous) => previous == bodyHash ? bodyHash : null);
                 throw;
             }
+            catch (ApiException error) when (error.Receipt is not null)
+            {
+                gateways.RaiseHeight(endpoint, error.Receipt.Height);
+                throw;
+            }
             // No gateway can have admitted an attempt with this invalid body.
             catch (ApiException error) when (error.Code is null && IsContentRefused(error) && unresolvedHashes.GetValueOrDefault(key) == HashBytes(body))
             {

@@ -3,7 +3,7 @@
 import type { IncomingMessage } from "node:http";
 
 import { ApiError, ConnectionError } from "./errors.js";
-import type { Endpoint, RequestOptions } from "./http.js";
+import { checkStatus, type Endpoint, type RequestOptions } from "./http.js";
 import type { Status } from "./model.js";
 import { type Deadline, isAttemptTimeout, retryRequest } from "./retry.js";
 
@@ -17,10 +17,15 @@ const PROBE_TIMEOUT_MS = 1000;
 
 type SendAttempt<T> = (endpoint: Endpoint, timeoutMs: number) => Promise<T>;
 
-/** Of the failures on all gateways, the highest decides whether, when and with which timeout the attempts repeat. */
+/** Of the failures on all gateways, the highest decides whether and when the attempts repeat. */
 function rankFailure(error: Error): number {
-  if (!(error instanceof ApiError)) return Number(isAttemptTimeout(error));
+  if (!(error instanceof ApiError)) return 0;
   return ACCESS_STATUSES.has(error.status) ? -1 : Math.max(0, error.retryAfterMs);
+}
+
+function checkHeight(endpoint: Endpoint, height: number, minHeight: number): void {
+  if (height < minHeight)
+    throw new ApiError(503, `${endpoint.url} is at height ${height}; expected at least ${minHeight}`);
 }
 
 /** Uses one gateway until it fails. */
@@ -50,11 +55,12 @@ export class GatewayPool {
   }
 
   recordHeight(endpoint: Endpoint, height: number): void {
-    this.#raiseHeight(endpoint, height);
+    this.raiseHeight(endpoint, height);
     if (height > this.#seenHeight) this.#seenHeight = height;
   }
 
-  #raiseHeight(endpoint: Endpoint, height: number): void {
+  /** No later read is below `height`. */
+  raiseHeight(endpoint: Endpoint, height: number): void {
     if (height > this.#getHeight(endpoint)) this.#heights.set(endpoint, height);
   }
 
@@ -72,8 +78,9 @@ export class GatewayPool {
     path: string,
     signal?: AbortSignal,
   ): Promise<T> {
+    let errors: Error[] = [];
     const sendToEach = async (timeoutMs: number): Promise<T> => {
-      const errors: Error[] = [];
+      errors = [];
       let index = this.#currentIndex;
       do {
         try {
@@ -91,7 +98,7 @@ export class GatewayPool {
       throw errors.reduce((highest, error) => (rankFailure(error) > rankFailure(highest) ? error : highest));
     };
     const description = `${method} ${this.#endpoints[this.#currentIndex]?.url}${path}`;
-    return retryRequest(sendToEach, deadline, description, signal);
+    return retryRequest(sendToEach, deadline, description, signal, () => errors.some(isAttemptTimeout));
   }
 
   async #fetchHeight(endpoint: Endpoint, timeoutMs: number, signal?: AbortSignal): Promise<void> {
@@ -102,13 +109,7 @@ export class GatewayPool {
       // A gateway that is not ready may still answer reads.
       return fetchStatus("/v1/status");
     });
-    this.#raiseHeight(endpoint, status.committed_height);
-  }
-
-  #checkHeight(endpoint: Endpoint, minHeight: number): void {
-    const height = this.#getHeight(endpoint);
-    if (height < minHeight)
-      throw new ApiError(503, `${endpoint.url} is at height ${height}; expected at least ${minHeight}`);
+    this.raiseHeight(endpoint, status.committed_height);
   }
 
   /** Fails if another gateway is ahead. Otherwise the whole network may be stalled, and reads continue. */
@@ -117,11 +118,11 @@ export class GatewayPool {
     this.#nextProbeTime = performance.now() + PROBE_INTERVAL_MS;
     for (const endpoint of this.#endpoints.filter((endpoint) => endpoint !== stalled)) {
       await this.#fetchHeight(endpoint, PROBE_TIMEOUT_MS, signal).catch(() => signal?.throwIfAborted());
-      this.#checkHeight(stalled, this.#getHeight(endpoint));
+      checkHeight(stalled, this.#getHeight(stalled), this.#getHeight(endpoint));
     }
   }
 
-  /** One attempt. It fails if `endpoint` lacks a height that another has shown, so that no read goes backward. */
+  /** One attempt. It fails if the response, an error too, may lack a height that the client has learned. */
   async sendRead(
     endpoint: Endpoint,
     path: string,
@@ -130,16 +131,18 @@ export class GatewayPool {
   ): Promise<IncomingMessage> {
     const minHeight = Math.max(0, ...this.#heights.values());
     if (this.#getHeight(endpoint) < minHeight) await this.#fetchHeight(endpoint, timeoutMs, options.signal);
-    this.#checkHeight(endpoint, minHeight);
-    const response = await endpoint.sendRequest(path, timeoutMs, options);
-    this.#raiseHeight(endpoint, Number(response.headers["wildgate-height"]));
-    if ("wildgate-stalled" in response.headers) {
-      await this.#checkStalledGateway(endpoint, options.signal).catch((error: unknown) => {
-        response.destroy();
-        throw error;
-      });
+    checkHeight(endpoint, this.#getHeight(endpoint), minHeight);
+    const response = await endpoint.fetchResponse(path, timeoutMs, options);
+    try {
+      // Behind a load balancer, each response can come from another gateway.
+      checkHeight(endpoint, Number(response.headers["wildgate-start-height"] ?? minHeight), minHeight);
+      this.raiseHeight(endpoint, Number(response.headers["wildgate-height"]));
+      if ("wildgate-stalled" in response.headers) await this.#checkStalledGateway(endpoint, options.signal);
+    } catch (error) {
+      response.destroy();
+      throw error;
     }
-    return response;
+    return checkStatus(response);
   }
 
   getJson<T>(path: string, deadline: Deadline, headers?: Record<string, string>): Promise<T> {

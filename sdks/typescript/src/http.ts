@@ -80,6 +80,11 @@ async function readProblem(response: IncomingMessage): Promise<ApiError> {
   return error;
 }
 
+export async function checkStatus(response: IncomingMessage): Promise<IncomingMessage> {
+  if (Math.floor((response.statusCode ?? 0) / 100) !== 2) throw await readProblem(response);
+  return response;
+}
+
 export class Endpoint {
   /** For messages. It omits all before the last `@`, since an unescaped password can have any character. */
   readonly url: string;
@@ -114,8 +119,12 @@ export class Endpoint {
     for (const socket of Object.values(this.#agent.freeSockets).flat()) socket?.destroy();
   }
 
-  /** One attempt. `timeoutMs` limits each wait for the server. */
-  async sendRequest(path: string, timeoutMs: number, options: RequestOptions = {}): Promise<IncomingMessage> {
+  /** One attempt, with any status. `timeoutMs` limits each wait for the server. */
+  async fetchResponse(
+    path: string,
+    timeoutMs: number,
+    options: RequestOptions = {},
+  ): Promise<IncomingMessage> {
     const { method, body, signal } = options;
     const request = this.#transport.request(this.#requestUrl + path, {
       method,
@@ -123,7 +132,7 @@ export class Endpoint {
       agent: this.#agent,
       timeout: timeoutMs,
     });
-    const response = await new Promise<IncomingMessage>((resolve, reject) => {
+    return new Promise<IncomingMessage>((resolve, reject) => {
       let wasConnected = false;
       request.on("socket", (socket) => {
         // After a complete response, the rest of the upload can fail on a socket that has left its request.
@@ -142,13 +151,12 @@ export class Endpoint {
         request.setHeader(name, Buffer.from(value).toString("latin1"));
       request.end(body === undefined ? undefined : Buffer.from(body));
     });
-    if (Math.floor((response.statusCode ?? 0) / 100) !== 2) throw await readProblem(response);
-    return response;
   }
 
   /** One attempt. */
   async requestJson<T>(path: string, timeoutMs: number, options: RequestOptions = {}): Promise<T> {
-    return this.readJson(await this.sendRequest(path, timeoutMs, options), path, options.method);
+    const response = await checkStatus(await this.fetchResponse(path, timeoutMs, options));
+    return this.readJson(response, path, options.method);
   }
 
   async readJson<T>(response: IncomingMessage, path: string, method = "GET"): Promise<T> {

@@ -41,6 +41,7 @@ export async function retryRequest<T>(
   deadline: Deadline,
   description: string,
   signal?: AbortSignal,
+  hasTimedOut = isAttemptTimeout,
 ): Promise<T> {
   let backoffMs = FIRST_RETRY_DELAY_MS;
   let attemptTimeoutMs = FIRST_ATTEMPT_TIMEOUT_MS;
@@ -54,7 +55,7 @@ export async function retryRequest<T>(
       if (error instanceof ApiError && RETRYABLE_STATUSES.has(error.status))
         delayMs = Math.max(delayMs, error.retryAfterMs);
       else if (!(error instanceof ConnectionError)) throw error;
-      if (isAttemptTimeout(error)) attemptTimeoutMs *= 2;
+      if (hasTimedOut(error)) attemptTimeoutMs *= 2;
       cause = error;
     }
     await sleep(Math.min(delayMs, deadline.getRemainingMs()), null, { signal }).catch(() =>

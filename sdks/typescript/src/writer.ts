@@ -221,6 +221,8 @@ export class Writer {
         this.#gateways.recordHeight(endpoint, receipt.height);
         return receipt;
       } catch (error) {
+        if (error instanceof ApiError && error.receipt)
+          this.#gateways.raiseHeight(endpoint, error.receipt.height);
         // Only the body of a 422 tells whether the key's write is saved, and a proxy may have cut it.
         const isTruncated = error instanceof ApiError && error.status === 422 && !isContentRefused(error);
         if (isTruncated || isOutcomeUnknown(error)) {

@@ -11,9 +11,9 @@ use axum::http::HeaderMap;
 use axum::response::Response;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
-use wildgate_api::{HEIGHT_HEADER, STALLED_HEADER};
+use wildgate_api::{HEIGHT_HEADER, STALLED_HEADER, START_HEIGHT_HEADER};
 use wildgate_directives::{NodeFaults, RequestAction};
-use wildgate_server::ChainIndex;
+use wildgate_server::{ChainIndex, is_read_result};
 use wildgate_types::Height;
 
 use super::RequestFaults;
@@ -59,15 +59,28 @@ impl ReadLag {
         self.0.borrow().is_some()
     }
 
-    /// Gives a successful `response` the progress headers of `original`, with a height of at most the horizon's.
-    pub(super) fn set_progress_headers(&self, original: &HeaderMap, response: &mut Response) {
-        if !response.status().is_success() {
+    pub(super) fn get_visible_height(&self) -> Option<Height> {
+        self.0.borrow().as_ref().map(|horizon| horizon.visible.0)
+    }
+
+    /// Gives `response` the progress headers of `original`, with heights of at most the horizon's. That had
+    /// `start_height` before it was applied to `response`.
+    pub(super) fn set_progress_headers(
+        &self,
+        original: &HeaderMap,
+        start_height: Height,
+        response: &mut Response,
+    ) {
+        if !is_read_result(response.status()) {
             return;
         }
-        let height = original.get(HEIGHT_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
-        let visible_height = self.0.borrow().as_ref().map(|horizon| horizon.visible.0.0);
-        if let Some(height) = height.into_iter().chain(visible_height).min() {
-            response.headers_mut().insert(HEIGHT_HEADER, height.into());
+        for (name, limit) in
+            [(START_HEIGHT_HEADER, Some(start_height)), (HEIGHT_HEADER, self.get_visible_height())]
+        {
+            let height = original.get(name).and_then(|value| value.to_str().ok()?.parse().ok());
+            if let Some(height) = height.into_iter().chain(limit.map(|limit| limit.0)).min() {
+                response.headers_mut().insert(name, height.into());
+            }
         }
         if let Some(value) = original.get(STALLED_HEADER) {
             response.headers_mut().insert(STALLED_HEADER, value.clone());

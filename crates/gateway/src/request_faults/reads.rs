@@ -109,12 +109,12 @@ async fn apply_read_faults(
     // A copy, because the URI would pin the connection's read buffer while the handler waits.
     let uri = Uri::try_from(request.uri().to_string()).unwrap_or_default();
     let mut response = next.run(request).await;
-    if reads.faults.read_lag.has_horizon() {
+    if let Some(start_height) = reads.faults.read_lag.get_visible_height() {
         let headers = response.headers().clone();
         if route != STREAM_ROUTE {
             response = reads.lag_response(&uri, &summary, response).await;
         }
-        reads.faults.read_lag.set_progress_headers(&headers, &mut response);
+        reads.faults.read_lag.set_progress_headers(&headers, start_height, &mut response);
     }
     if route != STREAM_ROUTE || !response.status().is_success() {
         return truncate_page(response, &reads.faults, &summary).await;

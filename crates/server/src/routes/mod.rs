@@ -12,7 +12,7 @@ mod tests;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::middleware::map_response_with_state;
+use axum::middleware::from_fn_with_state;
 use axum::routing::get;
 use utoipa::OpenApi;
 use wildgate_api::timed_out_views::TIMED_OUT_VIEWS_PATH;
@@ -39,7 +39,7 @@ pub(crate) struct ReadApi;
 
 /// A gateway merges `POST /v1/records` into this router.
 pub fn build_read_router(index: Arc<ChainIndex>, source: Arc<dyn LogSource>, limits: ReadLimits) -> Router {
-    let progress_layer = map_response_with_state(index.clone(), add_progress_headers);
+    let progress_layer = from_fn_with_state(index.clone(), add_progress_headers);
     let reader = ReadState::new(index, source, limits);
     let drand_router = build_drand_router(reader.index.get_committee().clone(), Arc::new(reader.clone()));
     Router::new()

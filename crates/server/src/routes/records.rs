@@ -108,8 +108,8 @@ pub(super) async fn list_records(
 /// Server-sent events cannot carry CR, so use pages if that whitespace must be exact.
 ///
 /// With `retain`, a stream that falls behind the start of the log ends, and its resumption gets 410. A
-/// filtered stream that has passed records without a match states that eight times per retry window, in a block
-/// without data: the comment `: next_position N`, and the id N - 1. Resume it at N.
+/// filtered stream that has passed records without a match states that in a block without data: the comment
+/// `: next_position N`, and the id N - 1. Resume it at N. The interval doubles from 50 ms to an eighth of the retry window.
 #[utoipa::path(get, path = "/v1/records/stream", tag = "records", params(
     ("from" = Option<u64>, Query, nullable = false, description = "The first position; 0 by default"),
     ("Last-Event-ID" = Option<u64>, Header, nullable = false, description = "Resumes after this position, instead of at `from`"),

@@ -5,7 +5,7 @@ from http import HTTPStatus
 
 import urllib3
 
-from wildgate._http import Endpoint
+from wildgate._http import Endpoint, check_status
 from wildgate._retry import RETRYABLE_STATUSES
 from wildgate.descriptor import NetworkDescriptor
 from wildgate.errors import ApiError, WildgateError
@@ -33,7 +33,7 @@ def probe_gateway(gateway: Endpoint, network_id: str) -> None:
         if error.status != HTTPStatus.SERVICE_UNAVAILABLE:
             raise
     with suppress(ApiError):
-        gateway.send_request("GET", "/v1/evidence", PROBE_TIMEOUT_S)
+        check_status(gateway.fetch_response("GET", "/v1/evidence", PROBE_TIMEOUT_S))
         raise WildgateError("the server is a validator")
 
 

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 
 import urllib3
 
-from wildgate._http import Endpoint
+from wildgate._http import Endpoint, check_status
 from wildgate._retry import Deadline, is_attempt_timeout, retry_request
 from wildgate.errors import ApiError, WildgateError
 
@@ -25,11 +25,23 @@ PROBE_TIMEOUT_S = 1.0
 Result = TypeVar("Result")
 
 
-def rank_failure(error: Exception) -> tuple[bool, float, bool]:
-    """Of the failures on all gateways, the highest decides whether, when and with which timeout the attempts repeat."""
+def rank_failure(error: Exception) -> tuple[bool, float]:
+    """Of the failures on all gateways, the highest decides whether and when the attempts repeat."""
     if isinstance(error, ApiError):
-        return error.status not in ACCESS_STATUSES, error.retry_after_s, False
-    return True, 0, is_attempt_timeout(error)
+        return error.status not in ACCESS_STATUSES, error.retry_after_s
+    return True, 0
+
+
+def parse_height(response: urllib3.BaseHTTPResponse, header_name: str, default: int) -> int:
+    with suppress(KeyError, ValueError):
+        return int(response.headers[header_name])
+    return default
+
+
+def check_height(endpoint: Endpoint, height: int, min_height: int) -> None:
+    if height < min_height:
+        detail = f"{endpoint.url} is at {height=}; expected at least {min_height}"
+        raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE.value, detail)
 
 
 class GatewayPool:
@@ -53,11 +65,13 @@ class GatewayPool:
 
     def record_height(self, endpoint: Endpoint, height: object) -> None:
         if isinstance(height, int):
-            self._raise_height(endpoint, height)
+            self.raise_height(endpoint, height)
             self._seen_height = max(self._seen_height, height)
 
-    def _raise_height(self, endpoint: Endpoint, height: int) -> None:
-        self._heights[endpoint] = max(self._heights[endpoint], height)
+    def raise_height(self, endpoint: Endpoint, height: object) -> None:
+        """No later read is below `height`."""
+        if isinstance(height, int):
+            self._heights[endpoint] = max(self._heights[endpoint], height)
 
     def leave_gateway(self, endpoint: Endpoint) -> None:
         """For a stream of `endpoint` that has ended."""
@@ -68,9 +82,10 @@ class GatewayPool:
         self, send_attempt: Callable[[Endpoint, float], Result], deadline: Deadline, method: str, path: str
     ) -> Result:
         """Waits only after `send_attempt(endpoint, timeout_s)` has failed on every gateway."""
+        errors: list[Exception] = []
 
         def send_to_each(timeout_s: float) -> Result:
-            errors: list[Exception] = []
+            errors.clear()
             index = self._current_index
             while True:
                 try:
@@ -84,7 +99,8 @@ class GatewayPool:
                 if len(errors) == len(self._endpoints) or not timeout_s:
                     raise max(errors, key=rank_failure)
 
-        return retry_request(send_to_each, deadline, f"{method} {self._endpoints[self._current_index].url}{path}")
+        description = f"{method} {self._endpoints[self._current_index].url}{path}"
+        return retry_request(send_to_each, deadline, description, lambda _: any(map(is_attempt_timeout, errors)))
 
     def _fetch_height(self, endpoint: Endpoint, timeout_s: float) -> None:
         try:
@@ -95,12 +111,7 @@ class GatewayPool:
                 raise
             # A gateway that is not ready may still answer reads.
             status = endpoint.request_json("GET", "/v1/status", timeout_s)
-        self._raise_height(endpoint, status["committed_height"])
-
-    def _check_height(self, endpoint: Endpoint, min_height: int) -> None:
-        if (height := self._heights[endpoint]) < min_height:
-            detail = f"{endpoint.url} is at {height=}; expected at least {min_height}"
-            raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE.value, detail)
+        self.raise_height(endpoint, status["committed_height"])
 
     def _check_stalled_gateway(self, stalled: Endpoint) -> None:
         """Fails if another gateway is ahead. Otherwise the whole network may be stalled, and reads continue."""
@@ -111,7 +122,7 @@ class GatewayPool:
             if endpoint is not stalled:
                 with suppress(WildgateError, urllib3.exceptions.HTTPError):
                     self._fetch_height(endpoint, PROBE_TIMEOUT_S)
-                self._check_height(stalled, self._heights[endpoint])
+                check_height(stalled, self._heights[stalled], self._heights[endpoint])
 
     def send_read(
         self,
@@ -121,21 +132,22 @@ class GatewayPool:
         headers: Mapping[str, str] | None = None,
         is_stream: bool = False,
     ) -> urllib3.BaseHTTPResponse:
-        """One attempt. It fails if `endpoint` lacks a height that another has shown, so that no read goes backward."""
+        """One attempt. It fails if the response, an error too, may lack a height that the client has learned."""
         min_height = max(self._heights.values())
         if self._heights[endpoint] < min_height:
             self._fetch_height(endpoint, timeout_s)
-        self._check_height(endpoint, min_height)
-        response = endpoint.send_request("GET", path, timeout_s, headers=headers, is_stream=is_stream)
-        with suppress(KeyError, ValueError):
-            self._raise_height(endpoint, int(response.headers["Wildgate-Height"]))
-        if "Wildgate-Stalled" in response.headers:
-            try:
+        check_height(endpoint, self._heights[endpoint], min_height)
+        response = endpoint.fetch_response("GET", path, timeout_s, headers=headers, is_stream=is_stream)
+        try:
+            # Behind a load balancer, each response can come from another gateway.
+            check_height(endpoint, parse_height(response, "Wildgate-Start-Height", min_height), min_height)
+            self.raise_height(endpoint, parse_height(response, "Wildgate-Height", 0))
+            if "Wildgate-Stalled" in response.headers:
                 self._check_stalled_gateway(endpoint)
-            except ApiError:
-                response.close()
-                raise
-        return response
+        except ApiError:
+            response.close()
+            raise
+        return check_status(response)
 
     def get_json(self, path: str, deadline: Deadline, headers: Mapping[str, str] | None = None) -> Any:
         def send_attempt(endpoint: Endpoint, timeout_s: float) -> Any:

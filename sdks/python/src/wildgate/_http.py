@@ -59,6 +59,12 @@ def read_problem(response: urllib3.BaseHTTPResponse) -> ApiError:
     return error
 
 
+def check_status(response: urllib3.BaseHTTPResponse) -> urllib3.BaseHTTPResponse:
+    if not 200 <= response.status < 300:
+        raise read_problem(response)
+    return response
+
+
 class Endpoint:
     """Safe to share between threads, and with forked processes."""
 
@@ -92,7 +98,7 @@ class Endpoint:
     def close(self) -> None:
         self._get_pool().clear()
 
-    def send_request(
+    def fetch_response(
         self,
         method: str,
         path: str,
@@ -101,12 +107,12 @@ class Endpoint:
         headers: Mapping[str, str] | None = None,
         is_stream: bool = False,
     ) -> urllib3.BaseHTTPResponse:
-        """One attempt. `timeout_s` limits each wait for the server."""
+        """One attempt, with any status. `timeout_s` limits each wait for the server."""
         # `http.client` encodes a header as Latin-1, so these characters become the value's UTF-8 bytes.
         utf8_headers = {
             name: value.encode().decode("latin-1") for name, value in {**self._headers, **(headers or {})}.items()
         }
-        response = self._get_pool().request(
+        return self._get_pool().request(
             method,
             self._request_url + path,
             body=body,
@@ -115,9 +121,6 @@ class Endpoint:
             preload_content=not is_stream,
             redirect=False,
         )
-        if not 200 <= response.status < 300:
-            raise read_problem(response)
-        return response
 
     def request_json(
         self,
@@ -128,7 +131,7 @@ class Endpoint:
         headers: Mapping[str, str] | None = None,
     ) -> Any:
         """One attempt."""
-        return self.read_json(self.send_request(method, path, timeout_s, body, headers), method, path)
+        return self.read_json(check_status(self.fetch_response(method, path, timeout_s, body, headers)), method, path)
 
     def read_json(self, response: urllib3.BaseHTTPResponse, method: str, path: str) -> Any:
         check_truncation(response)

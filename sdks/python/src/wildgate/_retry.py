@@ -47,7 +47,12 @@ def is_attempt_timeout(error: Exception) -> bool:
     return is_upload_timeout or isinstance(error, urllib3.exceptions.ReadTimeoutError)
 
 
-def retry_request(send_attempt: Callable[[float], Result], deadline: Deadline, description: str) -> Result:
+def retry_request(
+    send_attempt: Callable[[float], Result],
+    deadline: Deadline,
+    description: str,
+    has_timed_out: Callable[[Exception], bool] = is_attempt_timeout,
+) -> Result:
     """Repeats `send_attempt(attempt_timeout_s)` until it succeeds, is refused, or `deadline` has passed."""
     backoff_s, attempt_timeout_s = FIRST_RETRY_DELAY_S, FIRST_ATTEMPT_TIMEOUT_S
     cause: Exception | None = None
@@ -61,8 +66,8 @@ def retry_request(send_attempt: Callable[[float], Result], deadline: Deadline, d
             cause, delay_s = error, max(delay_s, error.retry_after_s)
         except urllib3.exceptions.HTTPError as error:
             cause = error
-            if is_attempt_timeout(error):
-                attempt_timeout_s *= 2
+        if has_timed_out(cause):
+            attempt_timeout_s *= 2
         time.sleep(min(delay_s, deadline.get_remaining_s()))
         backoff_s = min(2 * backoff_s, MAX_RETRY_DELAY_S)
     raise TimeoutError(f"{description} did not succeed within timeout_s={deadline.timeout_s:g}: {cause}")

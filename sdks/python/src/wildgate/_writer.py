@@ -161,6 +161,8 @@ class Writer:
             try:
                 receipt = check_receipt(endpoint.request_json("POST", path, timeout_s, body, headers), len(records))
             except BaseException as error:
+                if isinstance(error, ApiError) and isinstance(error.receipt, dict):
+                    self._gateways.raise_height(endpoint, error.receipt.get("height"))
                 if is_outcome_unknown(error):
                     self._unresolved_rounds[key], is_resend = draw_round, True
                     self._unresolved_times.setdefault(key, start_time)

@@ -1,0 +1,52 @@
+"""The progress that errors, short streams and cross-origin responses state."""
+
+import wildgate
+from harness.conditions import require_setup, wait_until
+from harness.connections import open_connection
+from harness.records import BET
+
+ORIGIN = "http://localhost:5173"
+PROGRESS_HEADERS = ["wildgate-start-height", "wildgate-height", "wildgate-stalled"]
+
+
+def read_missing_position(url, route, position, headers=None):
+    with open_connection(url) as connection:
+        connection.request("GET", f"/v1/{route}/{position}", headers=headers or {})
+        response = connection.getresponse()
+        require_setup(response.status == 404, f"GET /v1/{route}/{position} got status {response.status}")
+        return response.headers
+
+
+def test_404_states_the_progress_also_to_another_origin(start_network):
+    network = start_network(f'allowed_origins = ["{ORIGIN}"]')
+    url, height = network.get_url(), network.save_records()["height"]
+    for route in ("draws", "proofs"):
+        headers = read_missing_position(url, route, 99, {"Origin": ORIGIN})
+        assert height <= int(headers["Wildgate-Start-Height"]) <= int(headers["Wildgate-Height"])
+        assert all(name in headers["Access-Control-Expose-Headers"] for name in PROGRESS_HEADERS)
+    network.inject_fault("pause", validators=[2, 3])
+    assert wait_until(lambda: "Wildgate-Stalled" in read_missing_position(url, "draws", 99), 60)
+
+
+def test_404_of_a_lagging_gateway_states_the_height_that_it_shows(start_network):
+    network = start_network("gateways = 2")
+    network.inject_fault("lag_reads", delay="1h", gateways=[0])
+    receipt = network.save_records(index=1)
+    headers = {"User-Agent": "wildgate-internal"}
+    has_record = wait_until(lambda: network.call_node("/v1/status", headers=headers).body["record_count"], 60)
+    require_setup(has_record, "gateway 0 lacks the record")
+    headers = read_missing_position(network.get_url(), "draws", 99)
+    assert int(headers["Wildgate-Start-Height"]) <= int(headers["Wildgate-Height"]) < receipt["height"]
+
+
+def test_new_filtered_stream_states_its_position_long_before_an_eighth_of_the_window(start_network):
+    network = start_network('retain = "24MiB"\nretry_window = "1h"')
+    wildgate.Client(network.get_url()).submit_records([BET, BET])
+    with open_connection(network.get_url()) as connection:
+        connection.request("GET", "/v1/records/stream?key=other")
+        response, lines = connection.getresponse(), []
+        while "id: 1\n" not in lines:
+            lines.append(response.readline().decode())
+            assert lines[-1], "the stream has ended"
+            assert lines.count(": keep-alive\n") < 3, f"the stream has stated no progress: {lines}"
+    assert lines[-2] == ": next_position 2\n"
