@@ -1,9 +1,10 @@
 """Conditions of the harness that the other tests rely on."""
 
+import signal
 import sys
 
 from harness.conditions import require_setup, wait_until
-from harness.processes import is_running, read_stat_fields, start_process
+from harness.processes import ProcessId, is_running, list_process_tree, read_stat_fields, send_signal, start_process
 
 MAIN_THREAD_EXIT_SOURCE = """import ctypes, threading, time
 threading.Thread(target=time.sleep, args=[600]).start()
@@ -16,3 +17,12 @@ def test_process_with_zombie_main_thread_is_running():
         assert is_running(process.pid)
         process.kill()
         assert wait_until(lambda: not is_running(process.pid), 60)
+
+
+def test_reused_pid_is_neither_running_nor_signaled():
+    with start_process("cat") as process:
+        [pid] = list_process_tree(process.pid)
+        earlier_pid = ProcessId(pid, str(int(pid.start_time) - 1))
+        assert (is_running(pid), is_running(earlier_pid)) == (True, False)
+        send_signal([earlier_pid], signal.SIGKILL)
+        assert (process.communicate("text")[0], process.returncode) == ("text", 0)

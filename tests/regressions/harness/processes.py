@@ -15,7 +15,16 @@ from harness.conditions import require_setup, wait_until
 REPOSITORY = Path(__file__).resolve().parents[3]
 BINARY = Path(os.environ.get("WILDGATE_BINARY", REPOSITORY / "target/release/wildgate")).resolve()
 # In the result of `read_stat_fields`.
-THREAD_COUNT_INDEX = 17
+THREAD_COUNT_INDEX, START_TIME_INDEX = 17, 19
+
+
+class ProcessId(int):
+    """A pid that does not name a later process with its number. On a busy machine, pids wrap within seconds."""
+
+    def __new__(cls, pid, start_time):
+        process_id = super().__new__(cls, pid)
+        process_id.start_time = start_time
+        return process_id
 
 
 def run_process(*command, timeout_s=150, input_text="", **options):
@@ -70,7 +79,10 @@ def read_memory_mib(pid, field="VmRSS"):
 def read_stat_fields(pid):
     """Returns the fields of /proc/PID/stat from the state on, or None if the process is gone."""
     with contextlib.suppress(OSError):
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        if fields and (not isinstance(pid, ProcessId) or pid.start_time == fields[START_TIME_INDEX]):
+            return fields
+    return None
 
 
 def is_running(pid):
@@ -81,8 +93,9 @@ def is_running(pid):
 
 def list_process_tree(root_pid):
     all_pids = [int(path.name) for path in Path("/proc").glob("[0-9]*")]
-    parent_pids = {pid: int(fields[1]) for pid in all_pids if (fields := read_stat_fields(pid))}
-    pids = [root_pid]
+    all_fields = ((pid, fields) for pid in all_pids if (fields := read_stat_fields(pid)))
+    parent_pids = {ProcessId(pid, fields[START_TIME_INDEX]): int(fields[1]) for pid, fields in all_fields}
+    pids = [next((pid for pid in parent_pids if pid == root_pid), ProcessId(root_pid, None))]
     for pid in pids:
         pids += [child_pid for child_pid, parent_pid in parent_pids.items() if parent_pid == pid]
     return pids
@@ -99,7 +112,7 @@ def is_stopped(pid):
 def send_signal(pids, signal_number):
     """After SIGSTOP it waits for the stop: all threads run until the kernel schedules the one that has the signal."""
     pids = list(pids)
-    for pid in pids:
+    for pid in filter(read_stat_fields, pids):
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, signal_number)
     if signal_number == signal.SIGSTOP:
