@@ -77,12 +77,14 @@ def test_wipe_beside_hostile_validator_stops_writes(start_network):
     assert network.retry_write(timeout_s=15).status == 200, "the accepted wipe stops writes"
 
 
-@pytest.mark.open_bug("the machines stop without their rendezvous")
 def test_lost_rendezvous_stops_a_lasting_network(stack, tmp_path):
     fleet = Fleet(stack, tmp_path)
     joins = fleet.join_machines(2)
     launch = fleet.start_launch("up", 2, "--validators", 4, "--data-dir", tmp_path / "net")
-    launch.read_network()
+    network = launch.read_network()
     launch.kill_processes()
     has_stopped = wait_for_exits([joins[0].process.pid], 2 * DEFAULT_ORPHAN_TIMEOUT_S)
     assert not has_stopped, "the machines stop without their rendezvous"
+    network.save_values([0])
+    network.assert_command("down")
+    assert [join.wait_for_exit() for join in joins] == [0, 0]

@@ -27,9 +27,11 @@ def test_nodes_crash_under_gvisor_with_hwcaps_tunable(run_in_sandbox):
     assert result.returncode == 0, result.stdout + result.stderr
 
 
-@pytest.mark.open_bug("the daemon outlives the run")
-def test_gvisor_daemon_outlives_run(run_in_sandbox):
-    start_daemon = "{ setsid sh -c 'echo $$; exec sleep 100 >/dev/null' & } | head -n 1"
+@pytest.mark.parametrize(
+    "prefix", ["env", pytest.param("env -i", marks=pytest.mark.open_bug("the daemon outlives the run"))]
+)
+def test_gvisor_daemon_outlives_run(run_in_sandbox, prefix):
+    start_daemon = "{ " + prefix + " setsid sh -c 'echo $$; exec sleep 100 >/dev/null' & } | head -n 1"
     script = 'pid=$("$0" run --validators 4 -- sh -c "$1" 2>/dev/null) && { kill "$pid"; echo "kill: $?"; }'
     output = run_in_sandbox("sh", "-c", script, BINARY, start_daemon).stdout
     require_setup("kill: " in output, f"the run failed: {output}")

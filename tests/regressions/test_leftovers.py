@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import sys
 
 import pytest
 
@@ -10,7 +11,7 @@ from harness.conditions import require_setup, wait_until
 from harness.disks import Ext4Image, mount_fuse
 from harness.fleet import Fleet, wait_for_exits
 from harness.network import Network
-from harness.processes import BINARY, kill_at_exit, list_process_tree, run_tool, start_process
+from harness.processes import BINARY, kill_at_exit, list_process_tree, run_process, run_tool, start_process
 
 
 @pytest.fixture
@@ -44,19 +45,21 @@ def test_wipe_on_fuse_fails_beside_a_reader(fuse_network):
 
 
 @pytest.mark.needs("root", "mkfs.ext4")
-@pytest.mark.open_bug("the network outlives `down`")
 def test_down_on_failed_file_system_leaves_processes(stack, tmp_path, start_network):
     disk = Ext4Image(stack, tmp_path / "disk.img", "200M")
     network = start_network(directory=disk.mount_point / "network")
     pids = list_process_tree(network.descriptor["supervisor_pid"])
     for pid in pids:
         stack.enter_context(kill_at_exit(pid))
+    other_network = start_network()
     disk.discard_unsynced_writes()
     result = network.stop_nodes()
     assert wait_for_exits(pids, 10), f"the network outlives `down`: {result.stderr}"
+    assert result.returncode == 1
+    assert "stopped the processes on this machine" in result.stderr
+    other_network.save_values([0])
 
 
-@pytest.mark.open_bug("the run outlives `down`")
 def test_down_leaves_rendezvous_running(stack, tmp_path):
     fleet = Fleet(stack, tmp_path)
     joins = fleet.join_machines(4)
@@ -65,6 +68,26 @@ def test_down_leaves_rendezvous_running(stack, tmp_path):
     joins[3].kill_processes()
     Network(fleet.get_machine_directory(1)).require_command("down")
     assert wait_for_exits([run.process.pid], 20), "the run outlives `down`"
+
+
+def test_down_of_one_machine_leaves_the_rendezvous_running(stack, tmp_path):
+    fleet = Fleet(stack, tmp_path)
+    joins = fleet.join_machines(4)
+    run = fleet.start_launch("run", 4, "--validators", 8)
+    network = run.read_network()
+    Network(fleet.get_machine_directory(1)).require_command("down", "--local")
+    assert joins[1].wait_for_exit() == 0
+    assert "the network has ended" not in joins[1].read_errors()
+    network.save_values([0])
+
+
+def test_run_removes_the_directory_of_a_network_that_its_killed_command_has_started(tmp_path):
+    program = "import os, wildgate; network = wildgate.Network.start(validators=4); os.kill(os.getpid(), 9)"
+    environment = os.environ | {"TMPDIR": str(tmp_path), "WILDGATE_BINARY": str(BINARY)}
+    environment["PYTHONPATH"] = os.pathsep.join(sys.path)
+    result = run_process(BINARY, "run", "--validators", 4, "--", sys.executable, "-c", program, env=environment)
+    require_setup(result.returncode == 128 + signal.SIGKILL, result.stderr)
+    assert list(tmp_path.iterdir()) == []
 
 
 def test_next_launch_removes_the_directories_of_a_killed_explore(tmp_path):

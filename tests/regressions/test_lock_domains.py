@@ -195,7 +195,6 @@ def test_temporary_directory_is_removed_only_once_abandoned(stack, mount_points)
     assert not directory.exists()
 
 
-@pytest.mark.open_bug("the command waits for the lease")
 def test_commands_wait_after_kill_and_remount(mount_points, create_network):
     """Another mount stands for the same one after a reboot. The first command has seen the lease expire."""
     network, other = (create_network(path / "network") for path in reversed(mount_points))
@@ -205,3 +204,17 @@ def test_commands_wait_after_kill_and_remount(mount_points, create_network):
     start_time = time.monotonic()
     other.run_command("status")
     assert time.monotonic() - start_time < LEASE_EXPIRY_S / 2, "the command waits for the lease"
+
+
+@pytest.mark.parametrize("name", ["supervisor.lease", "validators/0/chain.log"])
+def test_stored_expiry_ends_with_a_change_of_the_lease_or_a_log(mount_points, create_network, name):
+    network, other = (create_network(path / "network") for path in reversed(mount_points))
+    network.start_nodes("--validators", 4)
+    network.kill_nodes()
+    other.run_command("status")
+    assert (other.directory / "supervisor.expired").exists()
+    with (other.directory / name).open("ab") as file:
+        file.write(b"0")
+    start_time = time.monotonic()
+    other.run_command("status")
+    assert time.monotonic() - start_time >= LEASE_EXPIRY_S

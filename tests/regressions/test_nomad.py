@@ -192,6 +192,46 @@ def test_job_of_a_killed_rendezvous_ends_by_itself_unless_the_network_is_lasting
     assert cluster.list_task_pids() == []
 
 
+def test_competing_launches_both_start(cluster):
+    """Each gets two clients, and leaves too little memory on them for a task of the other."""
+    blocker = cluster.start_run(2, "--task-memory", 2000)
+    blocker.read_network()
+    runs = []
+    for memory_mib in [3000, 1500]:
+        known_ids = {allocation["ID"] for allocation in cluster.call_api("/v1/allocations")}
+        runs.append(cluster.start_run(CLIENT_COUNT, "--task-memory", memory_mib))
+
+        def is_placed(known_ids=known_ids):
+            return {allocation["ID"] for allocation in cluster.call_api("/v1/allocations")} - known_ids
+
+        require_setup(wait_until(is_placed, 60), "no task was placed")
+    blocker.finish_run()
+    for run in runs:
+        run.read_network().save_values([0])
+        assert run.finish_run()["verdict"] == "passed"
+    assert cluster.call_api("/v1/jobs") == []
+
+
+@pytest.mark.parametrize("action", ["stop", "purge", "signal"])
+def test_launch_fails_at_once_if_its_job_or_a_task_is_stopped(cluster, action):
+    run = cluster.start_run(CLIENT_COUNT + 1, "--join-timeout", "10m")
+    log_pattern = "agent*/alloc/*/alloc/logs/join.stderr.0"
+
+    def count_joined_tasks():
+        return sum("joined as" in path.read_text() for path in cluster.agent_directory.glob(log_pattern))
+
+    require_setup(wait_until(lambda: count_joined_tasks() == CLIENT_COUNT, 60), "the tasks did not join")
+    if action == "signal":
+        send_signal(cluster.list_join_pids()[:1], signal.SIGTERM)
+    else:
+        [job] = cluster.call_api("/v1/jobs")
+        send_request(NOMAD_URL, f"/v1/job/{job['ID']}?purge={json.dumps(action == 'purge')}", method="DELETE")
+    assert run.wait_for_exit() == 1
+    expected = "has the status complete" if action == "signal" else "was stopped"
+    assert expected in run.read_errors().splitlines()[-1]
+    assert cluster.call_api("/v1/jobs") == []
+
+
 def test_task_that_cannot_start_or_be_placed_is_named(cluster):
     cases = [
         ((2, "--task-binary", "/missing/wildgate"), "/missing/wildgate"),

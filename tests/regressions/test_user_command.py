@@ -186,7 +186,6 @@ def test_ctrl_z_leaves_command_running(stack, tmp_path):
         session.assert_response("\n", "code 0")
 
 
-@pytest.mark.open_bug("the child that reads the terminal stays stopped")
 def test_run_hangs_if_command_ignores_terminal_signals(stack, tmp_path):
     started_path, read_path = tmp_path / "started", tmp_path / "read"
     read_terminal = "env --default-signal=TTIN,TTOU head -n 1 /dev/tty"

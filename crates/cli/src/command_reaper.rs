@@ -2,7 +2,7 @@
 //!
 //! `run` sends it a stop signal to forward, or `KILL_REQUEST`, which the kernel also sends when `run` exits. It exits with
 //! the command's code. It signals only its own children and the command's group, and only before it has reaped
-//! them, so no pid can have been reused.
+//! them, so no pid can have been reused. The exception is a system on which it inherits no orphans: see `Descendants`.
 //!
 //! If standard input is a terminal, the command stays in the process group of `run`. Otherwise it has its own.
 
@@ -15,13 +15,16 @@ use std::process::{Child, Command, ExitCode, Stdio};
 
 use anyhow::{Context, Result};
 use rustix::process::{
-    Pid, Signal, WaitId, WaitIdOptions, WaitOptions, getpgid, getpid, getppid, kill_process,
-    set_child_subreaper, set_parent_process_death_signal, setpgid, waitid, waitpid,
+    Pid, Signal, WaitOptions, getpgid, getpid, getppid, kill_process, set_parent_process_death_signal,
+    setpgid, waitpid,
 };
 use tokio::signal::unix::{SignalKind, signal};
 use wildgate_control::{StopSignals, signal_process_and_group};
 
-use crate::job_control::{FOREGROUND_POLL_INTERVAL, JobControl, install_terminal_handlers};
+use crate::descendants::{Descendants, has_exited, list_children};
+use crate::job_control::{
+    FOREGROUND_POLL_INTERVAL, JobControl, install_terminal_handlers, join_command_group, spawn_stop_probe,
+};
 use crate::user_command::convert_exit_status;
 
 pub const REAPER_COMMAND: &str = "reap-command";
@@ -57,7 +60,10 @@ pub fn set_parent_exit_signal(command: &mut Command, signal: Signal) {
 }
 
 /// The body of a process that a stop signal to its group ends. The signal itself does not say what its target was.
-pub fn run_probe(is_terminal_only: bool) -> Result<ExitCode> {
+pub fn run_probe(is_terminal_only: bool, joins_group: bool) -> Result<ExitCode> {
+    if joins_group {
+        join_command_group()?;
+    }
     if is_terminal_only {
         install_terminal_handlers();
     }
@@ -86,21 +92,24 @@ fn has_group_delivered(probe: Child, command_pid: Pid, signal: Signal) -> Result
 
 /// Returns the command and, if that shares the group of `run`, a probe in the group. This process leaves the group.
 #[expect(unsafe_code)]
-fn spawn_command(words: &[OsString]) -> Result<(Child, Option<Child>)> {
+fn spawn_command(words: &[OsString]) -> Result<(Child, Option<Child>, Descendants)> {
     let (program, arguments) = words.split_first().context("COMMAND is empty")?;
     let mut command = Command::new(program);
     set_parent_exit_signal(command.args(arguments), Signal::KILL);
     let describe_failure = || format!("cannot run {}", program.display());
     if !io::stdin().is_terminal() {
         setpgid(None, None).context("setpgid failed").with_context(describe_failure)?;
-        return Ok((command.process_group(0).spawn().with_context(describe_failure)?, None));
+        let descendants = Descendants::track_command(command.process_group(0));
+        spawn_stop_probe(&mut command).with_context(describe_failure)?;
+        return Ok((command.spawn().with_context(describe_failure)?, None, descendants));
     }
     let probe = create_probe_command().spawn().with_context(describe_failure)?;
     let child = command.spawn().with_context(describe_failure)?;
     // A parent elsewhere in the session would let Ctrl-Z stop an orphaned group, which no shell continues.
     // SAFETY: the call takes no argument. It cannot fail, because this process leads no group.
     unsafe { libc::setsid() };
-    Ok((child, Some(probe)))
+    // What a user starts from an interactive command, such as an editor or an agent, may outlive it.
+    Ok((child, Some(probe), Descendants::default()))
 }
 
 /// `None` if the group's leader is outside this PID namespace.
@@ -108,32 +117,6 @@ fn spawn_command(words: &[OsString]) -> Result<(Child, Option<Child>)> {
 fn get_process_group() -> Option<Pid> {
     // SAFETY: the call takes no argument and cannot fail. `rustix` assumes that its result is not 0.
     Pid::from_raw(unsafe { libc::getpgrp() })
-}
-
-/// Does not reap `pid`, and fails if it is no child of this process.
-fn has_exited(pid: Pid) -> rustix::io::Result<bool> {
-    let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-    Ok(waitid(WaitId::Pid(pid), options)?.is_some())
-}
-
-fn list_children() -> Result<Vec<Pid>> {
-    let entries = std::fs::read_dir("/proc").context("cannot read /proc")?.flatten();
-    let pids = entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
-    Ok(pids.filter(|pid| has_exited(*pid).is_ok()).collect())
-}
-
-/// Repeats for the orphans that this process inherits. Skips another user's process, which it may not signal.
-fn kill_children() -> Result<()> {
-    loop {
-        let mut pids = list_children()?;
-        pids.retain(|pid| kill_process(*pid, Signal::KILL).is_ok());
-        if pids.is_empty() {
-            return Ok(());
-        }
-        for pid in pids {
-            waitpid(Some(pid), WaitOptions::empty())?;
-        }
-    }
 }
 
 /// The parent of `run` may have blocked SIGCHLD or `KILL_REQUEST`.
@@ -163,13 +146,8 @@ pub async fn run_reaper(arguments: Arguments) -> Result<ExitCode> {
     let (mut stop_signals, mut child_exits) = (StopSignals::new()?, signal(SignalKind::child())?);
     let mut kill_requests = signal(SignalKind::from_raw(KILL_REQUEST.as_raw()))?;
     unblock_signals();
-    // What a user starts from an interactive command, such as an editor or an agent, may outlive it.
-    if !io::stdin().is_terminal() {
-        // User-mode emulators lack this call. The command's group is still killed there.
-        let _ = set_child_subreaper(Some(getpid()));
-    }
     let run_group = get_process_group();
-    let (mut child, mut probe) = match spawn_command(&arguments.command) {
+    let (mut child, mut probe, descendants) = match spawn_command(&arguments.command) {
         Ok(children) => children,
         Err(error) => {
             write!(error_pipe, "{error:#}")?;
@@ -209,7 +187,7 @@ pub async fn run_reaper(arguments: Arguments) -> Result<ExitCode> {
     }
     signal_process_and_group(child.id(), Signal::KILL);
     let status = child.wait()?;
-    kill_children()?;
+    descendants.kill_processes()?;
     job_control.iter().for_each(JobControl::restore_foreground);
     Ok(convert_exit_status(status).into())
 }

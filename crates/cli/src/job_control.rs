@@ -1,28 +1,33 @@
 //! Gives the controlling terminal to a command in its own process group, once the kernel stops it for using the terminal.
 //!
 //! Until then the group of `run` keeps the terminal, because a pager or a calling script in that group may need it.
-//! Afterwards a probe in the command's group detects the terminal's signals, which are forwarded to the group of `run`.
+//! One probe in the command's group shows each such stop, since the process that has used the terminal may be no child.
+//! Afterwards a second probe in the command's group detects the terminal's signals, which are forwarded to the group of `run`.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Read as _, Write as _};
+use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
-use std::process::Child;
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use procfs::process::Process;
 use rustix::io::Errno;
 use rustix::process::{
-    Pid, Signal, WaitId, WaitIdOptions, getppid, kill_process_group, test_kill_process_group, waitid,
+    Pid, Signal, WaitId, WaitIdOptions, getpid, getppid, kill_process_group, setpgid,
+    test_kill_process_group, waitid,
 };
 use rustix::termios::{tcgetpgrp, tcsetpgrp};
 use wildgate_control::signals::is_signal_ignored;
 
-use crate::command_reaper::{REAPER_COMMAND, create_probe_command, stop_probe};
+use crate::command_reaper::{REAPER_COMMAND, create_probe_command, set_parent_exit_signal, stop_probe};
 
 /// No signal reports a change of the foreground group.
 pub const FOREGROUND_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 const TERMINAL_SIGNALS: [Signal; 3] = [Signal::INT, Signal::QUIT, Signal::HUP];
+/// The kernel sends them to a background group in which a process uses the terminal.
+const ACCESS_SIGNALS: [Signal; 2] = [Signal::TTIN, Signal::TTOU];
 
 /// Lets `TERMINAL_SIGNALS` end this probe only if the kernel has sent them, and unblocks them.
 #[expect(unsafe_code)]
@@ -49,21 +54,64 @@ pub fn install_terminal_handlers() {
     }
 }
 
-/// The probe starts with all signals but SIGTSTP blocked, so that it outlives those that the command sends to `group`.
+/// The probe starts with all but `stop_signals` blocked, so that it outlives the signals that the command sends to its group.
 #[expect(unsafe_code)]
-fn spawn_terminal_probe(group: Pid) -> io::Result<Child> {
+fn create_masked_probe(stop_signals: &'static [Signal]) -> Command {
     let mut command = create_probe_command();
     // SAFETY: zeros are a valid signal set, and the closure neither allocates nor locks.
     unsafe {
-        command.pre_exec(|| {
+        command.pre_exec(move || {
             let mut signals = std::mem::zeroed();
             libc::sigfillset(&raw mut signals);
-            libc::sigdelset(&raw mut signals, libc::SIGTSTP);
+            for signal in stop_signals {
+                libc::sigdelset(&raw mut signals, signal.as_raw());
+            }
             libc::sigprocmask(libc::SIG_SETMASK, &raw const signals, std::ptr::null_mut());
             Ok(())
         });
     }
-    command.arg("--terminal-only").process_group(group.as_raw_nonzero().get()).spawn()
+    command
+}
+
+fn spawn_terminal_probe(group: Pid) -> io::Result<Child> {
+    create_masked_probe(&[Signal::TSTP])
+        .arg("--terminal-only")
+        .process_group(group.as_raw_nonzero().get())
+        .spawn()
+}
+
+/// With a controlling terminal, starts a probe that is in the group of `command` before that executes, and stops with it.
+#[expect(unsafe_code)]
+pub fn spawn_stop_probe(command: &mut Command) -> io::Result<()> {
+    if File::open("/dev/tty").is_err() {
+        return Ok(());
+    }
+    let mut probe = create_masked_probe(&ACCESS_SIGNALS);
+    set_parent_exit_signal(&mut probe, Signal::KILL);
+    let mut probe = probe.arg("--join-group").stdout(Stdio::piped()).spawn()?;
+    // The probe runs until its input ends, which is at the exit of this process.
+    let input: &OwnedFd = Box::leak(Box::new(probe.stdin.take().expect("it is a pipe").into()));
+    let mut output = probe.stdout.take().expect("it is a pipe");
+    let wait_for_probe = move || {
+        rustix::io::write(input, &getpid().as_raw_nonzero().get().to_ne_bytes())?;
+        output.read_exact(&mut [0])
+    };
+    // SAFETY: `wait_for_probe` neither allocates nor locks.
+    unsafe { command.pre_exec(wait_for_probe) };
+    Ok(())
+}
+
+/// The probe's side of `spawn_stop_probe`.
+#[expect(unsafe_code)]
+pub fn join_command_group() -> io::Result<()> {
+    for signal in ACCESS_SIGNALS {
+        // SAFETY: no handler is installed or replaced.
+        unsafe { libc::signal(signal.as_raw(), libc::SIG_DFL) };
+    }
+    let mut group = [0; 4];
+    io::stdin().read_exact(&mut group)?;
+    setpgid(None, Pid::from_raw(i32::from_ne_bytes(group)))?;
+    io::stdout().write_all(b"\n")
 }
 
 fn open_process(pid: Pid) -> Option<Process> {
@@ -104,9 +152,9 @@ impl JobControl {
     pub fn open_terminal(run_group: Pid, command_group: Pid) -> Option<Self> {
         let terminal = File::open("/dev/tty").ok()?;
         // `tcsetpgrp` requires this of a background process. A probe that stopped before its `exec` would block `spawn`.
-        for signal in [libc::SIGTTIN, libc::SIGTTOU] {
+        for signal in ACCESS_SIGNALS {
             // SAFETY: no handler is installed or replaced.
-            unsafe { libc::signal(signal, libc::SIG_IGN) };
+            unsafe { libc::signal(signal.as_raw(), libc::SIG_IGN) };
         }
         Some(Self { terminal, run_group, command_group, probe: None, stop_signal: None })
     }
@@ -166,7 +214,7 @@ impl JobControl {
         let status = waitid(WaitId::Pgid(Some(self.command_group)), options).ok()??;
         Signal::from_named_raw(status.stopping_signal()?).filter(|signal| match *signal {
             Signal::TSTP => self.is_foreground(self.command_group),
-            signal => matches!(signal, Signal::TTIN | Signal::TTOU),
+            signal => ACCESS_SIGNALS.contains(&signal),
         })
     }
 

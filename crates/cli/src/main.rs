@@ -7,6 +7,7 @@ mod arguments;
 mod blocking_stream;
 mod command_reaper;
 mod commands;
+mod descendants;
 mod gateway_arguments;
 mod huge_pages;
 mod init_process;

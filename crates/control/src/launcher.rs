@@ -40,6 +40,10 @@ use crate::temporary_dir::{TemporaryDataDir, remove_orphaned_directories};
 pub const OWN_EXECUTABLE_PATH: &str = "/proc/self/exe";
 /// The hidden subcommand that calls `run_supervisor`.
 pub const SUPERVISOR_COMMAND: &str = "supervise";
+/// The first word of a supervisor's command line.
+pub(crate) const PROCESS_NAME: &str = "wildgate";
+/// The last line of a supervisor without `ExpectSnapshot` that was stopped together with all other machines.
+pub const NETWORK_STOP_NOTICE: &str = "wildgate: stopping all machines";
 /// How long a supervisor that no longer answers may take to exit.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -188,7 +192,7 @@ impl LaunchedNetwork {
         let executable = options.executable.unwrap_or_else(|| OWN_EXECUTABLE_PATH.into());
         let mut supervisor = Command::new(&executable)
             .arg0(if executable == Path::new(OWN_EXECUTABLE_PATH) {
-                Path::new("wildgate")
+                Path::new(PROCESS_NAME)
             } else {
                 &executable
             })
@@ -308,6 +312,11 @@ impl LaunchedNetwork {
         self.output.read_to_end(&mut self.final_output).await?;
         let result = wait_for_supervisor(&mut self.supervisor, &self.data_dir).await;
         omit_temporary_log(result, self.temporary_dir.as_ref())
+    }
+
+    /// After `wait_for_exit`: whether the stop was requested for all machines of the network.
+    pub fn was_network_stopped(&self) -> bool {
+        self.final_output.ends_with(&encode_line(&NETWORK_STOP_NOTICE))
     }
 
     /// The present state or, after `request_final_snapshot`, the last one of a network that was stopped.

@@ -6,9 +6,11 @@
 //! `EXPIRY_TIMEOUT`. Nodes can outlast
 //! a frozen holder, so their logs must stand still too. No wall clock is compared. `journal/lock-domains.md` has the options.
 //!
-//! The file is one line, `DOMAIN HOLDER COUNTER`, which a renewal overwrites in place.
+//! The file is one line, `DOMAIN HOLDER COUNTER`, which a renewal overwrites in place. A process that has seen it
+//! expire writes the lease and the logs' times to `supervisor.expired`, so that no other waits while they are the same.
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write as _};
 use std::os::unix::fs::{FileExt as _, MetadataExt as _, OpenOptionsExt as _};
@@ -20,7 +22,7 @@ use anyhow::{Context, Result};
 use rustix::fs::FsWord;
 use wildgate_directory::boot_id::get_boot_id;
 use wildgate_directory::data_dir::{
-    DataDir, PRIVATE_FILE_MODE, ignore_not_found, list_directory, remove_file,
+    DataDir, PRIVATE_FILE_MODE, ignore_not_found, list_directory, recreate_file, remove_file,
 };
 use wildgate_directory::role::Role;
 use wildgate_directory::working_directory::expand_working_directory;
@@ -30,6 +32,7 @@ use wildgate_types::{ByteArray, hash_parts};
 
 use crate::descriptor::NetworkDescriptor;
 use crate::history::MachineHistory;
+use crate::lock::has_copied_lock;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
 /// Covers a busy disk, and the attribute caches of FUSE and NFS.
@@ -79,7 +82,7 @@ pub(crate) enum LeaseState {
 struct LogActivity<'a> {
     data_dir: &'a DataDir,
     next_time: Instant,
-    times: Option<BTreeMap<PathBuf, SystemTime>>,
+    times: Option<LogTimes>,
 }
 
 impl<'a> LogActivity<'a> {
@@ -93,14 +96,33 @@ impl<'a> LogActivity<'a> {
             return Ok(false);
         }
         self.next_time = Instant::now() + LOG_POLL_INTERVAL;
-        let read_time = |directory: PathBuf| {
-            let time = File::open(directory.join(LOG_FILE_NAME)).ok()?.metadata().ok()?.modified().ok()?;
-            Some((directory, time))
-        };
-        let directories = list_directory(&self.data_dir.get_role_dir(Role::Validator))?;
-        let times = BTreeMap::from_iter(directories.into_iter().filter_map(read_time));
+        let times = read_log_times(self.data_dir)?;
         Ok(self.times.replace(times.clone()).is_some_and(|previous| previous != times))
     }
+}
+
+/// By the name of the validator's directory.
+type LogTimes = BTreeMap<OsString, SystemTime>;
+
+fn read_log_times(data_dir: &DataDir) -> Result<LogTimes> {
+    let read_time = |directory: PathBuf| {
+        let time = File::open(directory.join(LOG_FILE_NAME)).ok()?.metadata().ok()?.modified().ok()?;
+        Some((directory.file_name()?.to_owned(), time))
+    };
+    Ok(list_directory(&data_dir.get_role_dir(Role::Validator))?.into_iter().filter_map(read_time).collect())
+}
+
+/// The content of `supervisor.expired`.
+fn compute_expiry_hash(content: &[u8], times: &LogTimes) -> String {
+    hash_parts(&[b"wildgate/v1/expired_lease", content, format!("{times:?}").as_bytes()]).to_string()
+}
+
+/// A copy, which may be a backup, stays unchanged. After a failure, as in a read-only directory, the next process waits too.
+fn store_expiry(data_dir: &DataDir, hash: &str) -> Result<()> {
+    if data_dir.get_lock_path().exists() && !has_copied_lock(data_dir)? {
+        recreate_file(&data_dir.get_lease_expiry_path(), PRIVATE_FILE_MODE)?.write_all(hash.as_bytes())?;
+    }
+    Ok(())
 }
 
 /// Release 0.4.0 holds no lease, so only its logs show that it runs in this directory through another mount.
@@ -139,6 +161,11 @@ pub(crate) fn observe_lease(data_dir: &DataDir) -> Result<LeaseState> {
         return Ok(LeaseState::Local);
     }
     let mut expired_content = EXPIRED_CONTENT.lock().expect("no holder of the mutex panics");
+    if let Ok(hash) = fs::read_to_string(data_dir.get_lease_expiry_path())
+        && hash == compute_expiry_hash(&first_content, &read_log_times(data_dir)?)
+    {
+        *expired_content = Some(first_content.clone());
+    }
     let (deadline, mut logs) = (Instant::now() + EXPIRY_TIMEOUT, LogActivity::new(data_dir));
     while expired_content.as_ref() != Some(&first_content) {
         std::thread::sleep(POLL_INTERVAL);
@@ -147,7 +174,11 @@ pub(crate) fn observe_lease(data_dir: &DataDir) -> Result<LeaseState> {
             None => return Ok(LeaseState::Released),
             Some(content) if content != first_content => return Ok(LeaseState::Renewed),
             Some(_) if logs.has_changed(is_last_read)? => return Ok(LeaseState::Renewed),
-            content if is_last_read => *expired_content = content,
+            content if is_last_read => {
+                let times = logs.times.as_ref().expect("`has_changed` has read them");
+                let _ = store_expiry(data_dir, &compute_expiry_hash(&first_content, times));
+                *expired_content = content;
+            }
             Some(_) => {}
         }
     }
@@ -179,6 +210,10 @@ impl Lease {
             LeaseState::Renewed => return Ok(None),
             LeaseState::Local | LeaseState::Expired => remove_file(&path)?,
             LeaseState::Released => {}
+        }
+        // In a directory without a lease, a file of that name is the user's.
+        if state != LeaseState::Released {
+            remove_file(&data_dir.get_lease_expiry_path())?;
         }
         let domain = compute_lock_domain(data_dir.get_path())?;
         let prefix = format!("{domain} {:016x} ", rand::random::<u64>());

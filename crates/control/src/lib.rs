@@ -32,6 +32,7 @@ pub mod signals;
 pub mod snapshot;
 pub mod spread_network;
 pub mod state;
+pub mod supervisor_process;
 pub mod temporary_dir;
 pub mod timeline;
 mod verdict;

@@ -29,6 +29,7 @@ use crate::machine_dir::{find_local_machine, is_client_dir};
 use crate::open_file::OpenFile;
 use crate::rendezvous::RendezvousFile;
 use crate::settings::Settings;
+use crate::supervisor_process::find_by_working_directory;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Covers the exit of a supervisor that was just killed.
@@ -147,7 +148,7 @@ pub fn is_running(data_dir: &DataDir) -> Result<bool> {
 
 /// Whether the lock file has the inode number of another directory. Releases up to 0.3.0 wrote none; 0.1.0 wrote its
 /// pid, without a line end.
-fn has_copied_lock(data_dir: &DataDir) -> Result<bool> {
+pub(crate) fn has_copied_lock(data_dir: &DataDir) -> Result<bool> {
     let Some(file) = open_existing(&data_dir.get_lock_path())? else { return Ok(false) };
     let Some(Ok(inode)) = io::read_to_string(&file)?.strip_suffix('\n').map(str::parse::<u64>) else {
         return Ok(false);
@@ -227,6 +228,23 @@ pub enum StopScope {
 ///
 /// Returns the control URLs of the machines that did not respond.
 pub async fn stop_network(path: &Path, scope: StopScope) -> Result<Vec<String>> {
+    let result = stop_through_directory(path, scope).await;
+    if result.is_err()
+        && is_running(&DataDir::new(path)?).is_err()
+        && let Some(pid) = find_by_working_directory(path)?
+    {
+        let mut request = StopRequest::new(TERMINATE_TIMEOUT);
+        while find_by_working_directory(path)? == Some(pid) {
+            request.signal_and_wait(Some(pid)).await?;
+        }
+        return result.context(
+            "stopped the processes on this machine, but cannot find the network's other machines, if any",
+        );
+    }
+    result
+}
+
+async fn stop_through_directory(path: &Path, scope: StopScope) -> Result<Vec<String>> {
     if scope == StopScope::ThisMachine {
         return stop_local_processes(&find_local_machine(path)?).await.map(|()| Vec::new());
     }
@@ -260,24 +278,44 @@ async fn request_machine_stops(data_dir: &DataDir, is_local: bool) -> Result<Vec
 async fn stop_local_processes(data_dir: &DataDir) -> Result<()> {
     let has_job =
         RendezvousFile::read_from(data_dir).is_ok_and(|file| file.is_some_and(|file| file.has_launcher));
-    let terminate_timeout = if has_job { JOB_TERMINATE_TIMEOUT } else { TERMINATE_TIMEOUT };
-    let (start_time, mut last_sent) = (Instant::now(), None);
+    let mut request = StopRequest::new(if has_job { JOB_TERMINATE_TIMEOUT } else { TERMINATE_TIMEOUT });
     while is_running(data_dir)? {
-        let elapsed = start_time.elapsed();
-        ensure!(elapsed < STOP_TIMEOUT, "the network's processes did not exit within {STOP_TIMEOUT:?}");
-        let signal = if elapsed < terminate_timeout { Signal::TERM } else { Signal::KILL };
-        match find_supervisor(data_dir)? {
-            SupervisorProcess::Visible(pid) if last_sent != Some((pid, signal)) => {
-                last_sent = Some((pid, signal));
-                match kill_process(pid, signal) {
-                    Ok(()) | Err(rustix::io::Errno::SRCH) => {}
-                    Err(error) => bail!("cannot signal supervisor pid {pid}: {error}"),
-                }
-            }
-            SupervisorProcess::Unreachable => remove_file(&data_dir.get_pid_path())?,
-            SupervisorProcess::Visible(_) | SupervisorProcess::Absent => {}
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
+        let pid = match find_supervisor(data_dir)? {
+            SupervisorProcess::Visible(pid) => Some(pid),
+            SupervisorProcess::Unreachable => remove_file(&data_dir.get_pid_path()).map(|()| None)?,
+            SupervisorProcess::Absent => None,
+        };
+        request.signal_and_wait(pid).await?;
     }
     Ok(())
+}
+
+/// Sends a supervisor SIGTERM once, and SIGKILL after `terminate_timeout`.
+struct StopRequest {
+    start_time: Instant,
+    terminate_timeout: Duration,
+    last_sent: Option<(Pid, Signal)>,
+}
+
+impl StopRequest {
+    fn new(terminate_timeout: Duration) -> Self {
+        Self { start_time: Instant::now(), terminate_timeout, last_sent: None }
+    }
+
+    /// Waits for one `POLL_INTERVAL`. Fails after `STOP_TIMEOUT`.
+    async fn signal_and_wait(&mut self, supervisor_pid: Option<Pid>) -> Result<()> {
+        let elapsed = self.start_time.elapsed();
+        ensure!(elapsed < STOP_TIMEOUT, "the network's processes did not exit within {STOP_TIMEOUT:?}");
+        let signal = if elapsed < self.terminate_timeout { Signal::TERM } else { Signal::KILL };
+        if let Some(pid) = supervisor_pid
+            && self.last_sent.replace((pid, signal)) != Some((pid, signal))
+        {
+            match kill_process(pid, signal) {
+                Ok(()) | Err(rustix::io::Errno::SRCH) => {}
+                Err(error) => bail!("cannot signal supervisor pid {pid}: {error}"),
+            }
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+        Ok(())
+    }
 }

@@ -160,6 +160,10 @@ impl DataDir {
         self.0.join("supervisor.lease")
     }
 
+    pub fn get_lease_expiry_path(&self) -> PathBuf {
+        self.0.join("supervisor.expired")
+    }
+
     pub fn get_pid_path(&self) -> PathBuf {
         self.0.join("supervisor.pid")
     }
@@ -247,6 +251,7 @@ impl DataDir {
             self.get_gitignore_path(),
             self.get_lock_path(),
             self.get_lease_path(),
+            self.get_lease_expiry_path(),
             self.get_pid_path(),
             self.get_supervisor_log_path(),
             self.get_observation_dir(),

@@ -25,6 +25,7 @@ use crate::read_join_token;
 use crate::server::HANDSHAKE_TIMEOUT;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const DEFAULT_ORPHAN_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// After `wildgate down` has stopped the supervisor, a `Stop` within this time shows that it has stopped all machines.
 const STOP_MESSAGE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -43,9 +44,9 @@ pub struct JoinOptions {
     /// How long to wait for the rendezvous to start
     #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = parse_duration)]
     join_timeout: Duration,
-    /// How long to keep running while the rendezvous is unreachable
-    #[arg(long, value_name = "DURATION", default_value = "1m", value_parser = parse_duration)]
-    orphan_timeout: Duration,
+    /// How long to keep running while the rendezvous is unreachable [default: 1m for a temporary network, otherwise until `wildgate down`]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    orphan_timeout: Option<Duration>,
 }
 
 enum ExitCause {
@@ -134,10 +135,13 @@ impl Machine {
                 contact_time = Instant::now();
             }
             let JoinOptions { rendezvous, join_timeout, orphan_timeout, .. } = &self.options;
+            let is_lasting = self.network.is_some() && !self.directory.is_temporary();
+            let orphan_timeout =
+                orphan_timeout.unwrap_or(if is_lasting { Duration::MAX } else { DEFAULT_ORPHAN_TIMEOUT });
             // Before the launch, `down` cannot end this process, and there is no node to keep running.
             let duration = match self.launch_id {
-                Some(_) if self.has_launched => *orphan_timeout,
-                Some(_) => *orphan_timeout.min(join_timeout),
+                Some(_) if self.has_launched => orphan_timeout,
+                Some(_) => orphan_timeout.min(*join_timeout),
                 None => *join_timeout,
             };
             ensure!(
@@ -263,11 +267,11 @@ impl Machine {
     }
 
     async fn report_exit(&mut self, result: Result<()>) -> Result<ExitCause> {
-        self.network = None;
+        let is_whole_network = self.network.take().is_some_and(|network| network.was_network_stopped());
         result?;
         let (is_temporary, channel) =
             (self.directory.is_temporary(), self.channel.as_mut().expect("a session has a channel"));
-        if channel.send_message(&MachineMessage::Stopped).await.is_ok()
+        if channel.send_message(&MachineMessage::Stopped { is_whole_network }).await.is_ok()
             && is_temporary
             && let Ok(Ok(RendezvousMessage::Stop { failure })) =
                 timeout(STOP_MESSAGE_TIMEOUT, channel.receive_message()).await

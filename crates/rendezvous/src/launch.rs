@@ -39,6 +39,8 @@ use crate::share::Share;
 const DEFAULT_JOIN_TIMEOUT: Duration = Duration::from_secs(120);
 /// For the machines to stop their processes. It leaves time for the removal of a job within the launcher's timeout.
 const STOP_TIMEOUT: Duration = Duration::from_secs(15);
+/// For the other machines to answer `wildgate down` themselves. A machine that has stopped waits 5 s for its `Stop`.
+const DOWN_TIMEOUT: Duration = Duration::from_secs(3);
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const LISTEN_BACKLOG: i32 = 4_096;
@@ -258,7 +260,7 @@ async fn wait_until_ready(descriptor: &NetworkDescriptor) -> Result<NetworkState
 }
 
 impl Rendezvous {
-    /// Returns only an error, or when `wildgate down` has stopped every machine.
+    /// Returns only an error, or when `wildgate down` has stopped the network.
     async fn run_network(&mut self, stored_network: Option<SpreadNetwork>) -> Result<()> {
         let server = Arc::clone(&self.server);
         let response = tokio::select! {
@@ -272,7 +274,11 @@ impl Rendezvous {
         )?;
         send_launch_result(Ok(response));
         let is_stopped = |machine: &JoinedMachine| machine.state == MachineState::Stopped;
-        server.table.subscribe().wait_for(|table| table.machines.values().all(is_stopped)).await?;
+        let mut tables = server.table.subscribe();
+        tables.wait_for(|table| table.is_stop_requested || table.machines.values().all(is_stopped)).await?;
+        let stop = tables
+            .wait_for(|table| table.machines.values().filter(|machine| machine.is_connected).all(is_stopped));
+        let _ = timeout(DOWN_TIMEOUT, stop).await.map(drop);
         Ok(())
     }
 
@@ -377,25 +383,41 @@ impl Rendezvous {
     /// The table is complete at the return.
     async fn wait_for_machines(&mut self, machine_count: usize) -> Result<()> {
         let (mut tables, duration) = (self.server.table.subscribe(), self.get_join_timeout());
-        if let Some(job) = &mut self.job {
-            job.submit_job(&self.request, &self.address, duration).await?;
-            send_notice(format!("wildgate: submitted the Nomad job {}", job.get_id()));
+        let (start_time, mut competitor) = (Instant::now(), None);
+        let get_remaining_time = || duration.saturating_sub(start_time.elapsed());
+        loop {
+            if let Some(job) = &mut self.job {
+                job.submit_job(&self.request, &self.address, duration).await?;
+                send_notice(format!("wildgate: submitted the Nomad job {}", job.get_id()));
+            }
+            let watch_job = async {
+                let Some(job) = &self.job else { return std::future::pending().await };
+                tokio::select! {
+                    error = job.wait_for_failure() => Err(error),
+                    id = job.wait_for_earlier_competitor() => Ok(id),
+                }
+            };
+            let id = tokio::select! {
+                _ = tables.wait_for(|table| table.machines.len() == machine_count) => return Ok(()),
+                result = watch_job => competitor.insert(result?),
+                () = sleep(get_remaining_time()) => break,
+            };
+            // Two launches that each held some clients would wait for each other.
+            send_notice(format!("wildgate: leaving the clients to the earlier Nomad job {id}"));
+            let withdraw = async {
+                self.job.as_mut().expect("only a job has a competitor").withdraw_job().await?;
+                anyhow::Ok(tables.wait_for(|table| table.machines.is_empty()).await.map(drop)?)
+            };
+            let Ok(result) = timeout(get_remaining_time(), withdraw).await else { break };
+            result?;
         }
-        let wait_for_task_failure = async {
-            let Some(job) = &self.job else { return std::future::pending().await };
-            job.wait_for_failure().await
+        let mut causes = match &self.job {
+            Some(job) => job.list_missing_task_causes().await,
+            None => Vec::new(),
         };
-        tokio::select! {
-            _ = tables.wait_for(|table| table.machines.len() == machine_count) => return Ok(()),
-            error = wait_for_task_failure => return Err(error),
-            () = sleep(duration) => {}
-        }
-        let placement_failure = match &self.job {
-            Some(job) => job.describe_placement_failure().await,
-            None => None,
-        };
+        causes.extend(competitor.map(|id| format!("the earlier Nomad job {id} has waited for clients too")));
         let table = self.server.table.borrow();
-        let causes = placement_failure.iter().chain(&table.last_failure).map(|cause| format!("; {cause}"));
+        let causes = causes.iter().chain(&table.last_failure).map(|cause| format!("; {cause}"));
         let hosts = if table.machines.is_empty() {
             String::new()
         } else {
@@ -483,7 +505,7 @@ impl Rendezvous {
         ))
     }
 
-    /// A machine that does not confirm its stop in time stops by itself after its `--orphan-timeout`, and keeps its data.
+    /// A machine that does not confirm its stop in time keeps its data, and runs until its `--orphan-timeout`, if it has one.
     async fn stop_network(mut self, failure: Option<String>) -> Result<()> {
         self.server.phase.send_replace(ServerPhase::Stopping { failure });
         let mut tables = self.server.table.subscribe();

@@ -54,8 +54,10 @@ pub(crate) enum MachineMessage {
         needs_share: bool,
     },
     Started,
-    /// `wildgate down` has stopped the machine's supervisor.
-    Stopped,
+    /// `wildgate down` has stopped the machine's supervisor. Without `--local`, it was for the whole network.
+    Stopped {
+        is_whole_network: bool,
+    },
     /// Possible at any time. The machine then exits.
     Failed(String),
 }

@@ -13,6 +13,10 @@ use wildgate_types::ByteArray;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Lets the scheduler give the clients of a withdrawn job to an earlier one.
+const RESUBMISSION_DELAY: Duration = Duration::from_secs(2);
+const JOB_PREFIX: &str = "wildgate-";
+const GROUP_NAME: &str = "machines";
 const TASK_NAME: &str = "join";
 const BASE_CPU_MHZ: u32 = 500;
 const CPU_MHZ_PER_VALIDATOR: u32 = 50;
@@ -35,6 +39,37 @@ fn read_variable(name: &str) -> Option<String> {
     std::env::var(name).ok().map(|value| value.trim().to_owned()).filter(|value| !value.is_empty())
 }
 
+fn generate_job_id() -> String {
+    format!("{JOB_PREFIX}{}", ByteArray::<8>(rand::random()))
+}
+
+/// The other values of `ClientStatus` are `pending`, `running` and, on a disconnected client, `unknown`.
+fn has_ended(allocation: &Value) -> bool {
+    ["complete", "failed", "lost"].iter().any(|status| allocation["ClientStatus"] == *status)
+}
+
+fn describe_allocation(allocation: &Value) -> String {
+    let events = allocation["TaskStates"][TASK_NAME]["Events"].as_array().into_iter().flatten();
+    let mut failures = events.filter(|event| {
+        ["Driver Failure", "Setup Failure", "Terminated"].iter().any(|name| event["Type"] == *name)
+    });
+    let causes = [
+        &allocation["DesiredDescription"],
+        failures.next_back().map_or(&Value::Null, |event| &event["DisplayMessage"]),
+        &allocation["ClientDescription"],
+    ];
+    let cause = causes.into_iter().filter_map(Value::as_str).find(|cause| !cause.is_empty());
+    let state = match allocation["ClientStatus"].as_str().unwrap_or("unknown") {
+        "failed" => "has failed".to_owned(),
+        status => format!("has the status {status}"),
+    };
+    format!(
+        "the Nomad task on client {} {state}: {}",
+        allocation["NodeName"],
+        cause.unwrap_or("no cause is known")
+    )
+}
+
 impl NomadJob {
     pub fn new(join_token: String) -> Result<Self> {
         let address = read_variable("NOMAD_ADDR")
@@ -46,13 +81,7 @@ impl NomadJob {
             "NOMAD_ADDR is invalid; expected http://HOST:PORT without a path, or http://USER:PASSWORD@HOST:PORT with percent-encoding",
         )?;
         let http = wildgate_node::build_http_client().timeout(REQUEST_TIMEOUT).build()?;
-        Ok(Self {
-            http,
-            url,
-            id: format!("wildgate-{}", ByteArray::<8>(rand::random())),
-            join_token,
-            may_exist: false,
-        })
+        Ok(Self { http, url, id: generate_job_id(), join_token, may_exist: false })
     }
 
     pub fn get_id(&self) -> &str {
@@ -132,7 +161,7 @@ impl NomadJob {
         join_timeout: Duration,
     ) -> Result<()> {
         let group = json!({
-            "Name": "machines",
+            "Name": GROUP_NAME,
             "Count": request.machines.machine_count,
             "Tasks": [self.create_task(request, address, join_timeout)?],
             // `join` exits with 0 when the network ends, so only a failed task restarts, with its directory.
@@ -169,30 +198,81 @@ impl NomadJob {
         }
     }
 
-    /// Returns once a task has failed for good.
+    /// Returns once the job cannot have all its tasks. Nomad replaces only a task that it has stopped itself.
     pub async fn wait_for_failure(&self) -> anyhow::Error {
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
             let allocations = self.list_objects("allocations").await;
-            let Some(allocation) =
-                allocations.iter().find(|allocation| allocation["ClientStatus"] == "failed")
-            else {
-                continue;
+            let is_final = |allocation: &&Value| {
+                allocation["ClientStatus"] == "failed"
+                    || (allocation["ClientStatus"] == "complete" && allocation["DesiredStatus"] == "run")
             };
-            let events = allocation["TaskStates"][TASK_NAME]["Events"].as_array().into_iter().flatten();
-            let mut failures = events.filter(|event| {
-                ["Driver Failure", "Setup Failure", "Terminated"].iter().any(|name| event["Type"] == *name)
-            });
-            let cause = failures
-                .next_back()
-                .and_then(|event| event["DisplayMessage"].as_str())
-                .unwrap_or("no cause is known");
-            return anyhow!("the Nomad task on client {} has failed: {cause}", allocation["NodeName"]);
+            if let Some(allocation) = allocations.iter().find(is_final) {
+                return anyhow!(describe_allocation(allocation));
+            }
+            let job = self.call_api(Method::GET, &format!("/v1/job/{}", self.id), None).await;
+            let is_purged = |error: anyhow::Error| {
+                error
+                    .downcast_ref()
+                    .is_some_and(|response: &ErrorResponse| response.status == StatusCode::NOT_FOUND)
+            };
+            if job.map_or_else(is_purged, |job| job["Stop"] == true) {
+                return anyhow!("the Nomad job {} was stopped", self.id);
+            }
         }
     }
 
+    /// Returns the id of an earlier launch's job, once that lacks clients while this one has only some of its own.
+    pub async fn wait_for_earlier_competitor(&self) -> String {
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            let path = format!("/v1/jobs?prefix={JOB_PREFIX}");
+            let Ok(Value::Array(mut jobs)) = self.call_api(Method::GET, &path, None).await else { continue };
+            let count_tasks =
+                |job: &Value, state| job["JobSummary"]["Summary"][GROUP_NAME][state].as_u64().unwrap_or(0);
+            jobs.retain(|job| job["Stop"] != true && count_tasks(job, "Queued") > 0);
+            jobs.sort_by_key(|job| job["CreateIndex"].as_u64());
+            let is_partly_placed = |job: &Value| {
+                job["ID"] == *self.id && count_tasks(job, "Starting") + count_tasks(job, "Running") > 0
+            };
+            if jobs.iter().skip(1).any(is_partly_placed) {
+                return jobs[0]["ID"].as_str().unwrap_or_default().to_owned();
+            }
+        }
+    }
+
+    /// Returns once no task of the job can join any more. `submit_job` then submits a new one.
+    pub async fn withdraw_job(&mut self) -> Result<()> {
+        // A purge would hide the allocations before they have ended.
+        let path = format!("/v1/job/{}", self.id);
+        self.call_api(Method::DELETE, &path, None)
+            .await
+            .with_context(|| format!("cannot stop the Nomad job {}", self.id))?;
+        loop {
+            tokio::time::sleep(RESUBMISSION_DELAY).await;
+            let allocations = self.call_api(Method::GET, &format!("{path}/allocations"), None).await;
+            if matches!(allocations, Ok(Value::Array(allocations)) if allocations.iter().all(has_ended)) {
+                break;
+            }
+        }
+        self.remove_job().await?;
+        (self.id, self.may_exist) = (generate_job_id(), false);
+        Ok(())
+    }
+
+    /// Why tasks have not joined: the scheduler's cause, and the first task that was placed and does not run.
+    pub async fn list_missing_task_causes(&self) -> Vec<String> {
+        let allocations = self.list_objects("allocations").await;
+        let allocation = allocations.iter().find(|allocation| allocation["ClientStatus"] != "running");
+        self.describe_placement_failure()
+            .await
+            .into_iter()
+            .chain(allocation.map(describe_allocation))
+            .collect()
+    }
+
     /// Why the scheduler has not placed all tasks; `None` if it has.
-    pub async fn describe_placement_failure(&self) -> Option<String> {
+    async fn describe_placement_failure(&self) -> Option<String> {
         let evaluations = self.list_objects("evaluations").await;
         evaluations.iter().find(|evaluation| evaluation["Status"] == "blocked")?;
         let failures = evaluations.iter().filter_map(|evaluation| {

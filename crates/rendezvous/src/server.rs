@@ -57,6 +57,8 @@ pub(crate) struct MachineTable {
     pub machines: BTreeMap<String, JoinedMachine>,
     /// The latest reason for which a machine has not joined.
     pub last_failure: Option<String>,
+    /// Whether `wildgate down` has asked a machine to stop as a part of the whole network.
+    pub is_stop_requested: bool,
 }
 
 pub(crate) struct RunningNetwork {
@@ -312,7 +314,10 @@ impl Server {
             };
             let state = match message {
                 Some(MachineMessage::Started) => MachineState::Started,
-                Some(MachineMessage::Stopped) => MachineState::Stopped,
+                Some(MachineMessage::Stopped { is_whole_network }) => {
+                    self.table.send_modify(|table| table.is_stop_requested |= is_whole_network);
+                    MachineState::Stopped
+                }
                 Some(MachineMessage::Failed(cause)) => {
                     self.record_failure(format!("machine {host} has failed: {cause}"));
                     MachineState::Failed(cause)

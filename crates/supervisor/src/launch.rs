@@ -76,7 +76,12 @@ async fn serve_as_supervisor() -> Result<()> {
         never = supervisor.monitor_disk() => match never {},
         _ = signals.receive_signal() => log_stop("a signal"),
         () = launcher.wait_for_close() => log_stop("the launcher's exit"),
-        () = supervisor.stop_requested.notified() => log_stop("a request"),
+        () = supervisor.stop_requested.notified() => {
+            if !launcher.expects_snapshot {
+                send_to_launcher(&wildgate_control::launcher::NETWORK_STOP_NOTICE);
+            }
+            log_stop("a request")
+        }
     };
     let findings = supervisor.close_findings().await;
     let snapshot = launcher.expects_snapshot.then(|| NetworkSnapshot {

@@ -126,6 +126,8 @@ pub enum Command {
     ProbeSignals {
         #[arg(long = "terminal-only")]
         is_terminal_only: bool,
+        #[arg(long = "join-group")]
+        joins_group: bool,
     },
 }
 
@@ -191,7 +193,9 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::AuditPrefix(arguments) => internal::run_prefix_audit(arguments),
         Command::Node(arguments) => block_on(internal::run_node(arguments)),
         Command::Reap(arguments) => block_on(command_reaper::run_reaper(arguments)),
-        Command::ProbeSignals { is_terminal_only } => command_reaper::run_probe(is_terminal_only),
+        Command::ProbeSignals { is_terminal_only, joins_group } => {
+            command_reaper::run_probe(is_terminal_only, joins_group)
+        }
     }
 }
 
