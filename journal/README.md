@@ -184,6 +184,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [fuzzing-and-review](fuzzing-and-review.md): Fuzzing the decoders, and what reading found instead
 - [test-queue](test-queue.md): One queue for all tests, with weights, seeds and kept failures
 - [chance-failures](chance-failures.md): Finding the races behind tests that rarely fail
+- [contradictions](contradictions.md): Sixteen places where the documents contradicted each other, and their outcomes
 - [manual](manual.md): The structure of the manual, its generated references, and a trial by a new reader
 
 ## Bugs

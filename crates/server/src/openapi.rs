@@ -23,8 +23,8 @@ struct RootApi;
 
 /// Saves records.
 ///
-/// It answers once the records are saved at consecutive positions, all or none. After 504 or a lost
-/// connection the result is unknown: retry with the same `Idempotency-Key`, on any gateway. After any other
+/// It answers once the records are saved at consecutive positions, all or none. After 504, a proxy's 500 or 502, or
+/// a lost connection the result is unknown: retry with the same `Idempotency-Key`, on any gateway. After any other
 /// error, this attempt is never saved, but an earlier one may be. The body cannot be compressed.
 ///
 /// With `retain`, the retry of a write that is removed gets 422, until the network forgets its key. That is
