@@ -58,7 +58,7 @@ With a third of the core taken and the data on the disk, against the start of th
 ## A test that searched for a failure
 
 `bursts_behind_two_probes_keep_the_bounds_for_every_seed` expected one of 100 seeds to exceed the p99 of 1 s, at 13 s a seed. One in twelve had done so. With these changes and those to the probes it was one of 32, at 1.03 s,
-and then none of 24, whose worst was 0.91 s. The search had become minutes long, and could end without a failure, so it was removed. The test of seed 1 keeps its bounds.
+and then none of 24, whose worst was 0.91 s. The search had become minutes long, and could end without a failure, so it was removed. The test of seed 1 keeps its bounds. [A review](weakened-tests.md#the-simulator) then found 2 failures in 100 seeds, and the test has returned to the nightly run.
 
 ## What failed
 

@@ -26,7 +26,7 @@ def list_build_jobs(stages: Collection[str], needs_optimized_binary: bool) -> li
 
     if needs_optimized_binary:
         add_step(PROCESS_STAGES, "build_optimized_binary", OPTIMIZED_BINARY_PATH)
-    add_step({"rust", "conformance"}, "build_rust_tests")
+    add_step({"rust", "conformance", "intermittent"}, "build_rust_tests")
     add_step(SDK_STAGES, "install_python_tools")
     add_step(SDK_STAGES, "build_typescript_sdk")
     add_step({"lint", "csharp", "conformance"}, "build_csharp")

@@ -45,9 +45,12 @@ def list_rust_jobs() -> list[Job]:
         names = [line.removesuffix(": test") for line in listing.splitlines()]
         if not names and "test" in target["kind"]:
             raise CollectionError(f"{suite} has no test")
+        ignored_lines = run_listing(artifact["executable"], "--list", "--format=terse", "--ignored").splitlines()
         for name in names:
-            command, environment = [artifact["executable"], "--exact", name], {"CARGO_MANIFEST_DIR": str(directory)}
-            jobs.append(Job(f"{suite}::{name}", "rust", Kind.LIBTEST, command, directory, environment))
+            stage = "intermittent" if f"{name}: test" in ignored_lines else "rust"
+            command = [artifact["executable"], "--include-ignored", "--exact", name]
+            environment = {"CARGO_MANIFEST_DIR": str(directory)}
+            jobs.append(Job(f"{suite}::{name}", stage, Kind.LIBTEST, command, directory, environment))
     return [*jobs, Job("crates::doctests", "rust", Kind.LIBTEST, [*cargo_command, "--doc"])] if jobs else []
 
 
@@ -85,7 +88,7 @@ def list_typescript_jobs() -> list[Job]:
 def list_suites(stages: Collection[str]) -> dict[str, Callable[[], list[Job]]]:
     """tests/examples runs the examples' own Python tests."""
     suites: dict[str, Callable[[], list[Job]]] = {}
-    if "rust" in stages:
+    if "rust" in stages or "intermittent" in stages:
         suites["crates"] = list_rust_jobs
     if "typescript" in stages:
         suites["package.json"] = list_typescript_jobs

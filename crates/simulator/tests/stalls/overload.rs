@@ -247,10 +247,27 @@ fn check_bursts_behind_two_probes(seed: u64) {
     });
 }
 
-/// A known issue: a few seeds in a hundred exceed the p99, which is too few for `search_failing_seed`.
 #[test]
 fn bursts_behind_two_probes_keep_the_bounds() {
     check_bursts_behind_two_probes(1);
+}
+
+/// A known issue: a few seeds in a hundred exceed the p99, and any change of timing selects others, or none.
+#[test]
+#[ignore = "runs in the stage `intermittent`"]
+fn bursts_behind_two_probes_keep_the_bounds_for_every_seed() {
+    const MAX_SLOW_SEED_COUNT: usize = 10;
+    let exceeds_p99 = |&seed: &u64| {
+        let Err(payload) = std::panic::catch_unwind(|| check_bursts_behind_two_probes(seed)) else {
+            return false;
+        };
+        let message = payload.downcast::<String>().unwrap();
+        let is_known = message.contains("{Timely: ") && message.ends_with(r#"max_p99_latency is 1s" }}"#);
+        assert!(is_known, "{message}");
+        true
+    };
+    let slow_seeds: Vec<_> = (1..=100).into_par_iter().filter(exceeds_p99).collect();
+    assert!(slow_seeds.len() <= MAX_SLOW_SEED_COUNT, "slow_seeds is {slow_seeds:?}");
 }
 
 /// Members have `raise_deadlines`, and send a burst at each leader's `LAST_STEP`, after which a member proposes no block.
