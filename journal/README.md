@@ -185,6 +185,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [test-queue](test-queue.md): One queue for all tests, with weights, seeds and kept failures
 - [chance-failures](chance-failures.md): Finding the races behind tests that rarely fail
 - [contradictions](contradictions.md): Sixteen places where the documents contradicted each other, and their outcomes
+- [weakened-tests](weakened-tests.md): A review of the fault tests that became easier, and the two defects that they hid
 - [manual](manual.md): The structure of the manual, its generated references, and a trial by a new reader
 
 ## Bugs

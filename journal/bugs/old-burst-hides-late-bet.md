@@ -7,3 +7,9 @@
   Ending it at once would give the tail of a large, timely bet the time of the resume.
 - **Cost:** One `FIONREAD` call per full read in a backlog.
 - **Tests:** `test_old_burst_hides_late_bet` in `tests/regressions`; `backlog_outlasts_an_empty_socket_only_after_a_closed_receive_window`.
+
+**Open again** since [the trace's checker](../trace-checker.md), as [a review](../weakened-tests.md) found. Release 0.4.0 proved this bet, and it is now only suspected, which passes a run. The test is expected to fail.
+
+- **Cause:** A full buffer starts a gap of `unread_bytes`, and any such gap in the 30 s before a bet may hide its first attempt. The gap's end is the same event whether the gateway has read those bytes or has closed the connection.
+- **Why it is not fixed:** The obvious change is to ignore a gap that ends with an empty socket, like a finished pause. That would prove false findings. The client may still hold a timely bet behind the closed receive window, and abort the
+  connection, and the bytes in the buffer are not traced yet. A sound end needs the backlog to be over and each of its requests to be traced, and a new event in the trace's format. It was not built.

@@ -354,6 +354,7 @@ def test_false_bet_after_draw_on_paused_single_gateway(run, padding_bytes):
     run.assert_no_finding(*["bet_after_draw"] * bool(padding_bytes))
 
 
+@pytest.mark.open_bug("the late bet is only suspected")
 def test_old_burst_hides_late_bet(run):
     run.inject_fault("beacon_stall")
     event = {"kind": "chat", "data": {}}
@@ -379,8 +380,10 @@ def test_old_burst_hides_late_bet(run):
                 read_message(stream)
     [draw_commit, *_], bet = run.list_events("commit", height=draw_height), list_bets(run)[0]
     assert bet["time_us"] - bet["max_age_us"] > draw_commit["time_us"]
-    # The burst has left bytes unread before the draw, which an earlier attempt could have been in.
-    assert get_verdicts(run.finish_run()) == {"suspected bet_after_draw": 1}
+    verdicts = get_verdicts(run.finish_run())
+    assert verdicts in ({"bet_after_draw": 1}, {"suspected bet_after_draw": 1})
+    # The gateway has read every byte of the burst before the draw, so the trace lacks no attempt.
+    assert "bet_after_draw" in verdicts, "the late bet is only suspected"
 
 
 def send_bet_behind_held_write(run, connection, is_chunked, is_late):

@@ -48,3 +48,15 @@ def test_bet_while_a_late_draw_waits_for_its_cutoff(start_run):
         map_concurrently(play_hands, range(3))
     require_setup(late_bet_keys, "no draw was pending after its bet")
     assert late_bet_keys <= {finding["key"] for finding in list_findings(run, "bet_after_draw")}, MESSAGE
+
+
+def test_later_page_withdraws_duplicate_write(run):
+    run.save_records([{"kind": "join", "key": "table", "data": index} for index in range(12)], "join")
+    run.get_json("/v1/records?from=0&limit=10")
+    time.sleep(1)
+    run.lose_receipt()
+    run.retry_write().require_body()
+    time.sleep(2)
+    run.call_control("/v1/findings").require_body()
+    run.get_json("/v1/records?from=10&limit=10")
+    assert "duplicate_write" in run.finish_run()["finding_counts"]
