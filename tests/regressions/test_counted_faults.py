@@ -35,12 +35,10 @@ def test_retry_does_not_overtake_an_attempt_that_waits_for_its_turn(cluster):
     assert [attempt.result().status for attempt in attempts] == [429, 429]
 
 
-@pytest.mark.open_bug("the fault has not ended", is_intermittent=True)
 def test_fault_ends_by_its_count_after_a_reboot_of_its_gateway(start_cluster):
-    """It ends if the trace still has the selections from before the reboot."""
     cluster = start_cluster(4, validator_count=4)
     gateway_machine, other_machine = cluster.machines[:2]
-    cluster.inject_fault("refuse_write", key="selected", count=3)
+    cluster.inject_fault("refuse_write", key="selected", count=4)
 
     def count_refusals(write_count):
         return sum(
@@ -52,5 +50,7 @@ def test_fault_ends_by_its_count_after_a_reboot_of_its_gateway(start_cluster):
     gateway_machine.kill_processes()
     cluster.start_machines([gateway_machine])
     cluster.retry_write(timeout_s=120).require_body()
-    require_setup(count_refusals(3) == 1, "the count is not exact")
-    assert wait_until(lambda: not other_machine.get_state()["faults"], 5), "the fault has not ended"
+    assert count_refusals(4) == 2, "the count is not exact"
+    assert wait_until(lambda: not other_machine.get_state()["faults"], 60), "the fault has not ended"
+    # The kill can precede every report of the second refusal.
+    assert other_machine.list_started_faults()[0]["request_count"] in (3, 4)

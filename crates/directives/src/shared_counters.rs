@@ -10,6 +10,8 @@ use crate::FaultId;
 pub const COUNTERS_PATH: &str = "/v1/controller/counters";
 /// Bounds the kinds that one `once_per_kind` fault selects, and with them the size of the plan.
 pub const MAX_COUNTER_COUNT: usize = 1_000;
+/// The counter that a fault's `count` limits.
+pub const COUNT_COUNTER_ID: u64 = 0;
 
 /// By the id of a counter. No count is 0.
 pub type Counts = BTreeMap<u64, u64>;
@@ -28,6 +30,14 @@ pub struct CounterShare {
     /// Of the latest proposal.
     pub sequence: u64,
     pub counts: Counts,
+    #[serde(default)]
+    pub gateway: u16,
+    /// The turns of `COUNT_COUNTER_ID` that requests have used. The process may still return the others.
+    #[serde(default)]
+    pub request_count: u64,
+    /// Another process of `gateway` has made a proposal since, so this one returns no further turn.
+    #[serde(default)]
+    pub is_final: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +62,20 @@ impl SharedCounters {
         counts
     }
 
+    /// The requests that a fault with a `count` has affected at least.
+    pub fn count_requests(&self) -> u64 {
+        self.shares.values().map(|share| share.request_count).sum()
+    }
+
+    /// The turns of `COUNT_COUNTER_ID` that no later request can get.
+    pub fn count_final_turns(&self) -> u64 {
+        let count_turns = |share: &CounterShare| match share.is_final {
+            true => share.counts.get(&COUNT_COUNTER_ID).copied().unwrap_or(0),
+            false => share.request_count,
+        };
+        self.shares.values().map(count_turns).sum()
+    }
+
     /// Returns `false`, and keeps the counts, if `proposal` would exceed one of its limits or a later one has arrived.
     pub fn apply_proposal(
         &mut self,
@@ -62,11 +86,15 @@ impl SharedCounters {
         if share.sequence <= present.sequence {
             return false;
         }
-        (present.sequence, self.version) = (share.sequence, self.version + 1);
+        let gateway = share.gateway;
+        (present.sequence, present.gateway, self.version) = (share.sequence, gateway, self.version + 1);
         add_counts(&mut counts, &share.counts, 1);
         let is_within_limits = limits.iter().all(|(id, limit)| counts.get(id) <= Some(limit));
         if is_within_limits {
             (*present, self.counts) = (share, counts);
+        }
+        for (id, share) in self.shares.iter_mut().filter(|(_, share)| share.gateway == gateway) {
+            share.is_final = *id != share_id;
         }
         is_within_limits
     }

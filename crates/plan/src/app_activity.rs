@@ -16,10 +16,11 @@ impl ActiveFault {
     /// The end that `counters` give the fault at `clock_ms`, if it is before the present one.
     fn find_earlier_end_ms(&self, counters: &AppCounters, clock_ms: u64) -> Option<u64> {
         let fault = &self.record.fault;
+        // The reported counts start again with a gateway's machine.
+        let turn_count = (counters.get(&format_request_counter(self.record.id)).copied())
+            .max(self.shared_counters.as_ref().map(SharedCounters::count_final_turns));
         let remaining = match &fault.effect {
-            Effect::Request { action, filter, .. }
-                if *counters.get(&format_request_counter(self.record.id))? >= filter.get_max_count()? =>
-            {
+            Effect::Request { action, filter, .. } if turn_count? >= filter.get_max_count()? => {
                 action.get_effect_duration()
             }
             _ if fault.duration_from == DurationOrigin::BeaconRequest

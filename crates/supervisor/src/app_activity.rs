@@ -1,6 +1,7 @@
 //! Carries the nodes' counts of the app's requests into the fault plan and the fault log.
 
 use wildgate_directives::format_request_counter;
+use wildgate_directives::shared_counters::SharedCounters;
 use wildgate_plan::AppCounters;
 
 use crate::State;
@@ -22,8 +23,10 @@ impl State {
     pub(crate) fn update_request_counts(&mut self) {
         let counters = self.sum_app_counters();
         for record in self.fault_log.iter_mut().filter(|record| record.request_count.is_some()) {
-            record.request_count =
-                record.request_count.max(counters.get(&format_request_counter(record.id)).copied());
+            let reported_count = counters.get(&format_request_counter(record.id)).copied();
+            let committed_count =
+                self.plan.get_shared_counters(record.id).map(SharedCounters::count_requests);
+            record.request_count = record.request_count.max(reported_count).max(committed_count);
         }
     }
 

@@ -11,7 +11,7 @@ use wildgate_api::Receipt;
 use wildgate_api::activity::{
     MAX_OTHER_KEY_BYTES, MAX_SELECTED_REQUEST_COUNT, SelectedRequest, SelectionEvent,
 };
-use wildgate_directives::shared_counters::Counts;
+use wildgate_directives::shared_counters::{COUNT_COUNTER_ID, Counts};
 use wildgate_directives::{FaultId, NodeFaults, RequestAction, RequestFault, RequestLimit};
 use wildgate_node::node_process::counter_file::{CounterFile, Counters};
 use wildgate_node::tracer::record_event;
@@ -139,11 +139,13 @@ impl RequestSelector {
         );
         matches.first().filter(|_| !fault.is_exhausted)?;
         let fault_hash = hash_text(fault.id, None);
+        // All faults share the counter file, and the plan has separate counters for each.
+        let id_mask = if fault.shared_counters.is_some() { 0 } else { fault_hash };
         let take_turns = |counters: &mut Counters, raised_limits: &mut Counts| {
             let mut turn_limits = Counts::new();
             let mut matches = matches.clone();
             if fault.filter.skip > 0 {
-                let get_id = |labels| hash_skip_scope(fault, request, labels) ^ fault_hash;
+                let get_id = |labels| hash_skip_scope(fault, request, labels) ^ id_mask;
                 let mut skipped_ids = BTreeSet::from_iter(matches.iter().map(|(_, labels)| get_id(labels)));
                 skipped_ids.retain(|id| counters.get_count(*id) < fault.filter.skip);
                 skipped_ids.iter().for_each(|id| _ = counters.add_count(*id, 1));
@@ -151,7 +153,7 @@ impl RequestSelector {
                 matches.retain(|(_, labels)| !skipped_ids.contains(&get_id(labels)));
             }
             let has_turn = |(_, labels): &(usize, &Labels)| {
-                let limits = list_limits(fault, request, labels).map(|(id, limit)| (id ^ fault_hash, limit));
+                let limits = list_limits(fault, request, labels).map(|(id, limit)| (id ^ id_mask, limit));
                 let has_turn = limits.clone().all(|(id, limit)| counters.get_count(id) < limit);
                 turn_limits.extend(limits.filter(|_| has_turn));
                 has_turn
@@ -278,7 +280,7 @@ fn list_limits(
     request: &RequestSummary,
     labels: &Labels,
 ) -> impl Iterator<Item = (u64, u64)> + Clone {
-    let scope = if fault.filter.per_key { request.hash_subject(labels) } else { 0 };
+    let scope = if fault.filter.per_key { request.hash_subject(labels) } else { COUNT_COUNTER_ID };
     let count_limit = match fault.filter.limit {
         Some(RequestLimit::Count(count)) => Some((scope, count)),
         _ => None,
@@ -296,6 +298,9 @@ pub(super) fn derive_fraction(seed: u64, index: u64) -> f64 {
 impl Selection {
     pub fn confirm_request(&mut self) -> FaultId {
         self.is_confirmed = true;
+        if let Some(counters) = self.plan_counters.as_ref().filter(|_| self.ends_by_count) {
+            counters.count_request();
+        }
         let request_count = self.selector.recorder.count_request(self.fault_id, self.ends_by_count);
         self.report_id = self.selector.allocate_report_id(request_count);
         self.report_request();

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -18,6 +18,7 @@ use wildgate_directives::shared_counters::{
 };
 use wildgate_directives::{FaultId, NodeFaults};
 use wildgate_node::{INSTANCE_HEADER, NodeConfig, build_http_client};
+use wildgate_types::Peer;
 
 /// Covers the takeover of a lost controller.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,24 +28,32 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 type SendProposal = Arc<dyn Fn(CounterProposal) -> BoxFuture<'static, Result<CounterResponse>> + Send + Sync>;
 
 pub(super) struct ControllerClient {
+    gateway: u16,
     send_proposal: SendProposal,
     counters: Mutex<BTreeMap<FaultId, Arc<PlanCounters>>>,
 }
 
 impl ControllerClient {
     pub fn new(config: &NodeConfig) -> Result<Self> {
+        let Peer::Producer(gateway) = config.identity else {
+            bail!("{:?} is not a gateway", config.identity)
+        };
         let (url, access) =
             (format!("{}{COUNTERS_PATH}", config.addresses.control_url), config.http_access.clone());
         let http = build_http_client().timeout(REQUEST_TIMEOUT).build()?;
-        Ok(Self::from_sender(Arc::new(move |proposal| {
-            let request = http.post(&url).bearer_auth(access.control_token.as_deref().unwrap_or_default());
-            let response = request.header(INSTANCE_HEADER, &access.instance_id).json(&proposal).send();
-            async { Ok(response.await?.error_for_status()?.json().await?) }.boxed()
-        })))
+        Ok(Self::from_sender(
+            gateway.0,
+            Arc::new(move |proposal| {
+                let request =
+                    http.post(&url).bearer_auth(access.control_token.as_deref().unwrap_or_default());
+                let response = request.header(INSTANCE_HEADER, &access.instance_id).json(&proposal).send();
+                async { Ok(response.await?.error_for_status()?.json().await?) }.boxed()
+            }),
+        ))
     }
 
-    pub fn from_sender(send_proposal: SendProposal) -> Self {
-        Self { send_proposal, counters: Mutex::default() }
+    pub fn from_sender(gateway: u16, send_proposal: SendProposal) -> Self {
+        Self { gateway, send_proposal, counters: Mutex::default() }
     }
 
     /// `known` is from the directive. The counters of faults that `faults` lacks may be dropped.
@@ -61,9 +70,15 @@ impl ControllerClient {
         let counters = all_counters.entry(fault_id).or_insert_with(|| {
             let state = CounterState { latest: known.clone(), ..CounterState::default() }.into();
             let send_proposal = self.send_proposal.clone();
-            Arc::new(PlanCounters { fault_id, share_id: rand::random(), send_proposal, state })
+            Arc::new(PlanCounters {
+                fault_id,
+                gateway: self.gateway,
+                share_id: rand::random(),
+                send_proposal,
+                state,
+            })
         });
-        counters.state.lock().update_latest(known);
+        counters.apply_directive(known);
         counters.clone()
     }
 }
@@ -90,6 +105,8 @@ struct CounterState {
     latest: SharedCounters,
     /// The turns that requests have got and not returned.
     granted: Counts,
+    /// For `CounterShare::request_count`.
+    request_count: u64,
     /// Of the proposal that is in flight.
     proposed: Counts,
     /// `None` while no further proposal is due.
@@ -118,6 +135,7 @@ impl CounterState {
 /// This process's view of the counters of one fault.
 pub(super) struct PlanCounters {
     fault_id: FaultId,
+    gateway: u16,
     share_id: u64,
     send_proposal: SendProposal,
     state: Mutex<CounterState>,
@@ -133,6 +151,25 @@ impl Drop for UnclaimedTurns {
 }
 
 impl PlanCounters {
+    /// Any proposal makes the shares of this gateway's earlier processes final, so that the fault can end by its `count`.
+    fn apply_directive(self: &Arc<Self>, known: &SharedCounters) {
+        let state = &mut *self.state.lock();
+        state.update_latest(known);
+        let is_abandoned = |(id, share): (&u64, &CounterShare)| {
+            *id != self.share_id && share.gateway == self.gateway && !share.is_final
+        };
+        if !state.is_sending && state.latest.shares.iter().any(is_abandoned) {
+            self.schedule_proposal(state);
+        }
+    }
+
+    /// A request has used its turn of the fault's `count`. It does not wait for that commit.
+    pub fn count_request(self: &Arc<Self>) {
+        let state = &mut *self.state.lock();
+        state.request_count += 1;
+        self.schedule_proposal(state);
+    }
+
     /// Runs `change` on the counts until the controller has committed what it adds to them, or has failed to.
     /// `change` returns `Some` if it selects the request, and sets the limit of each counter that it raises.
     pub async fn take_turns<T>(
@@ -214,7 +251,13 @@ impl PlanCounters {
         state.is_sending = state.next_batch.is_some();
         let batch = state.next_batch.take()?;
         (state.proposed, state.sequence) = (batch.counts.clone(), state.sequence + 1);
-        let mut share = CounterShare { sequence: state.sequence, counts: state.granted.clone() };
+        let mut share = CounterShare {
+            sequence: state.sequence,
+            counts: state.granted.clone(),
+            gateway: self.gateway,
+            request_count: state.request_count,
+            is_final: false,
+        };
         add_counts(&mut share.counts, &batch.counts, 1);
         let limits = batch.limits.clone();
         Some((batch, CounterProposal { fault_id: self.fault_id, share_id: self.share_id, share, limits }))
@@ -244,7 +287,9 @@ impl PlanCounters {
             state.next_batch.take().into_iter().for_each(|batch| state.decide_batch(batch, decision));
             let is_plan_outdated = match &result {
                 Ok(response) => response.counters.as_ref().is_some_and(|counters| {
-                    counters.shares.get(&self.share_id).is_some_and(|share| share.counts != state.granted)
+                    counters.shares.get(&self.share_id).is_some_and(|share| {
+                        share.counts != state.granted || share.request_count != state.request_count
+                    })
                 }),
                 Err(_) => true,
             };

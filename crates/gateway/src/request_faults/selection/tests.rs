@@ -22,7 +22,7 @@ fn create_selector(seed: u64, action: RequestAction, filter: RequestFilter) -> A
         AppRecorder::default(),
         counters,
         ActivityLog::new(),
-        ControllerClient::from_sender(Arc::new(|_| unreachable!("the fault has no shared counters"))),
+        ControllerClient::from_sender(0, Arc::new(|_| unreachable!("the fault has no shared counters"))),
     ))
 }
 
