@@ -1,9 +1,13 @@
 """A retry through another gateway meets the request fault that has selected its first attempt."""
 
+import json
+import socket
+
 import pytest
 
 from harness.conditions import require_setup, wait_until
-from harness.records import build_bet
+from harness.connections import build_write_head, parse_address
+from harness.records import BET, build_bet
 
 # Gateway 0 holds the write lease.
 pytestmark = pytest.mark.parametrize(("first_index", "second_index"), [(0, 1), (1, 0), (1, 2)])
@@ -38,3 +42,16 @@ def test_failover_escapes_hold(network, first_index, second_index):
     network.end_fault(fault_id)
     assert network.save_records(key="key", index=second_index)["first_position"] == position + 1
     assert network.get_status(index=second_index)["record_count"] == position + 2
+
+
+def test_saved_key_is_not_held_at_another_gateway(network, first_index, second_index):
+    network.inject_fault("hold_write", count=1, gateways=[first_index, second_index])
+    with socket.create_connection(parse_address(network.get_url(index=first_index))) as client:
+        body = json.dumps({"records": [BET]}).encode()
+        client.sendall(build_write_head(body, "Idempotency-Key: key\r\n") + body)
+        require_setup(wait_until(lambda: network.list_started_faults()[0]["request_count"] == 1, 60), "no hold")
+    # Its lookup follows the held write's message to the holder.
+    network.save_records(key="other", index=first_index)
+    (untargeted_index,) = {0, 1, 2} - {first_index, second_index}
+    receipt = network.save_records(key="key", index=untargeted_index)
+    assert network.write_records(key="key", index=second_index) == (200, receipt)

@@ -155,24 +155,26 @@ impl RequestFaults {
         let key_hash = write.get_key_hash();
         let _key_lock = OptionFuture::from(key_hash.map(|key_hash| self.lock_key(key_hash))).await;
         let other_hold = self.continue_windows(admitter, &write);
-        let release = key_hash.and_then(|key_hash| self.holds.lock().get(&key_hash).cloned()).or(other_hold);
+        let own_hold = key_hash.and_then(|key_hash| self.holds.lock().get(&key_hash).cloned());
         let is_known_to_holder = write.holder_key_state.is_some_and(|state| state != KeyState::New);
-        let (mut selections, subjects) =
-            if release.is_some() || is_known_to_holder || admitter.is_retry(key_hash)? {
-                key_hash.inspect(|key_hash| _ = self.write_events.send(WriteEvent::Retry(*key_hash)));
-                (Selections { release, ..Selections::default() }, WriteSubjects::default())
-            } else {
-                let request = RequestSummary::from_write(write.request.idempotency_key.as_deref(), body)
-                    .with_client(headers);
-                let selections = self.select_faults(admitter, &write, &request).await;
-                if selections
-                    .as_ref()
-                    .map_or(true, |selections| selections.hold.is_some() || selections.drop.is_some())
-                {
-                    admitter.record_deferral(&write.request.records);
-                }
-                (selections?, request.list_subjects())
-            };
+        let is_retry = own_hold.is_some() || is_known_to_holder || admitter.is_retry(key_hash)?;
+        // A window outlasts the process that held the write, after which another attempt can be admitted.
+        let release = own_hold.or(other_hold.filter(|_| !is_retry));
+        let (mut selections, subjects) = if is_retry || release.is_some() {
+            key_hash.inspect(|key_hash| _ = self.write_events.send(WriteEvent::Retry(*key_hash)));
+            (Selections { release, ..Selections::default() }, WriteSubjects::default())
+        } else {
+            let request = RequestSummary::from_write(write.request.idempotency_key.as_deref(), body)
+                .with_client(headers);
+            let selections = self.select_faults(admitter, &write, &request).await;
+            if selections
+                .as_ref()
+                .map_or(true, |selections| selections.hold.is_some() || selections.drop.is_some())
+            {
+                admitter.record_deferral(&write.request.records);
+            }
+            (selections?, request.list_subjects())
+        };
         let loss = selections.loss.as_ref().and_then(create_loss_window);
         let early_loss = selections.drop.as_ref().or(selections.hold.as_ref()).and_then(create_loss_window);
         let receipt_delay = selections.delay.as_ref().and_then(|selection| match selection.action {
