@@ -120,6 +120,7 @@ def test_up_replaces_partly_deleted_network(network):
     network.save_records()
     network.stop_nodes()
     shutil.rmtree(network.directory / "validators")
+    shutil.rmtree(network.directory / "file-copies")
     (network.directory / "history.json").unlink()
     paths = [network.directory / name for name in ("gateways/0/chain.log", "genesis.json", "keys/validator-0.json")]
     contents = {path: path.read_bytes() for path in paths}

@@ -175,6 +175,7 @@ def test_join_keeps_the_logs_of_a_machine_without_its_history(stack, tmp_path, f
     network.save_values([0])
     network.assert_command("down")
     require_setup([machine.wait_for_exit() for machine in machines] == [0, 0], "a machine has failed")
+    shutil.rmtree(machine_directory / "file-copies")
     (machine_directory / "history.json").unlink()
     logs = {path: path.read_bytes() for path in machine_directory.glob("validators/*/chain.log")}
     require_setup(logs, "the machine has no validator")

@@ -93,9 +93,9 @@ fn down_on_a_copy_of_links_leaves_the_original_running() {
 #[test]
 fn partly_deleted_or_unreadable_network_is_not_replaced() {
     let damages = [
-        "rm -r validators history.json network.json",
-        "rm -r validators gateways operators history.json",
-        "rm -r history.json network.json gateways operators; mv validators kept; ln -s validators validators",
+        "rm -r validators history.json file-copies network.json",
+        "rm -r validators gateways operators history.json file-copies",
+        "rm -r history.json file-copies network.json gateways operators; mv validators kept; ln -s validators validators",
     ];
     for damage in damages {
         let network = TestNetwork::start(&UP_SMALL[2..]);
