@@ -67,6 +67,8 @@ At first a replacement still signed due rounds. But one whose wall clock is ahea
 Without the comparison of tokens, the seeded model has a known draw that is not late in seed 314. With it, 10,000 seeds have none.
 
 One case counts as two lost files: the original signs early after it has resumed, and the replacement's process then resumes in turn. The higher token then belongs to the one that knows less.
+That needs an original whose supervisor stays paused. Two whole machines that took turns three times, each signing an early round, flagged every draw. The other signer could close the case by refusing
+partials to a process with a lower token, which needs the token in those requests.
 
 ## A lone drift signs nothing
 

@@ -135,7 +135,7 @@ class Committee:
     def verify_batch(self, batch: Any) -> str:
         """Returns the batch hash."""
         header = batch["header"]
-        require_equal("clock" in header, self.genesis["format_version"] >= 2, "format", "the presence of a clock")
+        require("clock" in header or self.genesis["format_version"] == 1, "format", "a batch header lacks its clock")
         may_force = self.genesis["parameters"].get("allow_forced_draws", False)
         require(may_force or not header.get("forced_outcomes"), "draws", "genesis does not allow forced draws")
         batch_hash = self.hash_message("batch", encode_value("BatchHeader", header))
@@ -160,7 +160,7 @@ class Committee:
     def verify_record_proof(self, proof: Any) -> str:
         """Returns the hash of the block that holds the record."""
         subject = f"the proof of position {proof['position']}"
-        require_equal((proof["format_version"], proof["network_id"]), (1, self.network_id.hex()), "proofs", subject)
+        require_equal(proof["network_id"], self.network_id.hex(), "proofs", subject)
         segment = decode_value("Segment", bytes.fromhex(proof["segment"]))
         self.verify_segment(segment["blocks"], segment["proof"])
         block = segment["blocks"][0]
@@ -170,6 +170,8 @@ class Committee:
             record_count = batch["header"]["record_count"]
             if 0 <= index < record_count:
                 self.verify_batch(batch)
+                is_upgraded = self.genesis["format_version"] == 1 and "clock" in batch["header"]
+                require_equal(proof["format_version"], 2 if is_upgraded else 1, "proofs", f"the version of {subject}")
                 path = [bytes.fromhex(sibling) for sibling in proof["path"]]
                 root = compute_path_root(proof["record"].encode(), index, record_count, path)
                 require_equal(root, bytes.fromhex(batch["header"]["records_root"]), "proofs", f"the root of {subject}")

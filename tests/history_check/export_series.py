@@ -6,6 +6,7 @@ import threading
 from pathlib import Path
 from typing import Any
 
+from history import compute_export_version
 from network import Network
 
 EXPORT_INTERVAL_S = 1.0
@@ -30,8 +31,7 @@ class ExportSeries:
             self.add_export()
 
     def add_export(self) -> None:
-        header, *lines = map(json.loads, self.path.read_bytes().split(b"\n")[:-1])
-        self.header = header | {"format_version": header["genesis"]["format_version"]}
+        self.header, *lines = map(json.loads, self.path.read_bytes().split(b"\n")[:-1])
         for line in self.records.values():
             line["is_from_earlier_export"] = True
         for line in lines:
@@ -52,5 +52,6 @@ class ExportSeries:
         """Replaces the last export with the joined one."""
         self.add_export()
         tables = [[table[key] for key in sorted(table)] for table in (self.heights, self.records)]
-        lines = itertools.chain([self.header, self.commit], *tables)
+        version = compute_export_version(self.header["genesis"], (line["block"] for line in tables[0]))
+        lines = itertools.chain([self.header | {"format_version": version}, self.commit], *tables)
         self.path.write_text("".join(f"{json.dumps(line)}\n" for line in lines))

@@ -6,6 +6,7 @@ from typing import Any
 
 from committee import Committee, get_height
 from encoding import compute_merkle_root, encode_value, hash_block, hash_bytes
+from history import compute_export_version
 from randomness import MISSING, BeaconLedger
 from violation import require, require_equal
 
@@ -26,8 +27,7 @@ class FinalLog:
         header, commit_proof = next(lines), next(lines)["proof"]
         self.committee = Committee(header["genesis"])
         network_id = self.committee.network_id.hex()
-        expected_header = (header["genesis"]["format_version"], network_id)
-        require_equal((header["format_version"], header["network_id"]), expected_header, "format", "the export header")
+        require_equal(header["network_id"], network_id, "format", "the export's network_id")
         self.beacon = BeaconLedger(header["genesis"])
         self.blocks: list[Any] = []
         # Indexed by height, without signer_count.
@@ -47,6 +47,8 @@ class FinalLog:
                 self.append_block(line["block"], line["summary"])
             else:
                 self.append_record(line)
+        expected_version = compute_export_version(header["genesis"], self.blocks)
+        require_equal(header["format_version"], expected_version, "format", "the export's format_version")
         require(commit_proof and self.blocks, "live", "the export has no committed block")
         self.committee.verify_segment(self.blocks, commit_proof)
         self.verify_record_roots()

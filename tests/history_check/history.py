@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 FORMAT_VERSION = 1
+UPGRADED_EXPORT_VERSION = 102
 HISTORY_FILE_NAME = "history.jsonl"
 EXPORT_FILE_NAME = "export.jsonl"
 # Of the output directories of networks that are restored from snapshots.
@@ -42,3 +43,9 @@ class HistoryWriter:
 
     def close(self) -> None:
         self.file.close()
+
+
+def compute_export_version(genesis: Any, blocks: Iterable[Any]) -> int:
+    """Returns the `format_version` of an export without a checkpoint."""
+    has_clock = any("clock" in batch["header"] for block in blocks for batch in block["batches"])
+    return UPGRADED_EXPORT_VERSION if genesis["format_version"] == 1 and has_clock else int(genesis["format_version"])

@@ -61,6 +61,8 @@ class DrawBatch:
         if "cutoffs" in header.get("notice", {}):
             cutoffs = header["notice"]["cutoffs"]
             clocks = [cutoff["clock"] for cutoff in cutoffs if cutoff["producer"] == self.header["producer"]]
+        elif "clock" not in header:
+            clocks = []
         else:
             is_abandoned = header["clock"]["round"] >= self.header["clock"]["round"] + TAKEOVER_ROUND_COUNT
             clocks = [header["clock"]] if header["producer"] == self.header["producer"] or is_abandoned else []
@@ -70,7 +72,9 @@ class DrawBatch:
 class BeaconLedger:
     def __init__(self, genesis: Any) -> None:
         self.parameters = genesis["parameters"]
-        self.has_writer_clocks = genesis["format_version"] >= 2
+        self.format_version = genesis["format_version"]
+        # In version 1, from the first block with a clock.
+        self.has_writer_clocks = self.format_version >= 2
         self.is_on_demand = self.parameters.get("beacon_mode") == "on_demand"
         self.voting_keys = [bytes.fromhex(validator["voting_key"]) for validator in genesis["validators"]]
         # The height and the entry of each committed round.
@@ -94,7 +98,7 @@ class BeaconLedger:
         return self.candidate if self.candidate and self.is_timely(self.candidate, block) else None
 
     def select_round_by_writer_clocks(self, headers: list[Any]) -> int | None:
-        for clock in (header["clock"] for header in headers):
+        for clock in (header["clock"] for header in headers if "clock" in header):
             may_lower = not self.is_on_demand and clock["verified_height"] >= self.clock_height
             if clock["round"] > self.clock_round or (may_lower and clock["round"] < self.clock_round):
                 self.clock_round, self.clock_height = clock["round"], len(self.decided_states)
@@ -104,9 +108,9 @@ class BeaconLedger:
     def append_draws(self, height: int, position: int, headers: list[Any]) -> None:
         for batch in self.uncovered_batches:
             batch.cutoff = next((cutoff for header in headers for cutoff in batch.list_cutoffs(header)), None)
-        cutoff = None if self.has_writer_clocks and not self.is_on_demand else self.clock_round
         for header in headers:
             if header["draw_count"]:
+                cutoff = 0 if "clock" not in header else self.clock_round if self.is_on_demand else None
                 self.draw_batches.append(DrawBatch(position, height, header, cutoff))
                 self.uncovered_batches.append(self.draw_batches[-1])
             position += header["record_count"]
@@ -116,6 +120,8 @@ class BeaconLedger:
         height, headers = len(self.decided_states), [batch["header"] for batch in block["batches"]]
         self.rounds.update({entry["round"]: (height, entry) for entry in new_entries})
         self.append_draws(height, block["first_position"], headers)
+        if not self.has_writer_clocks and any("clock" in header for header in headers):
+            self.has_writer_clocks, self.candidate = True, None
         if self.has_writer_clocks:
             beacon_round = self.select_round_by_writer_clocks(headers)
         else:
@@ -152,7 +158,7 @@ class BeaconLedger:
         forced_outcome: list[int] = next(uses, [])
         draw = {"position": position, "status": "pending", "round": request["round"], "outcome": None}
         draw |= {"beacon_height": None, "late": (batch.cutoff or 0) >= request["round"]}
-        if self.has_writer_clocks:
+        if self.format_version >= 2:
             draw["forced"] = is_possible_outcome(request, forced_outcome)
         if request["round"] not in self.rounds:
             return draw

@@ -68,6 +68,12 @@ def test_no_key_is_saved_again_after_a_wipe_a_takeover_or_a_restore(tmp_path, st
             assert response == (200, retained_receipt)
         assert response.status == 422 or response.body == retained_receipt
 
+    fault_id = network.inject_fault("gateway_crash")
+    for path in network.directory.glob("gateways/*/idempotency.index"):
+        path.unlink()
+    network.end_fault(fault_id)
+    assert_expired(send_retry(network, "payout"))
+    assert_retained_key(network)
     network.restart_gateway(gateways=[0], disk="wipe")
     fault_id = network.inject_fault("gateway_crash", gateways=[1])
     assert_expired(send_retry(network, "payout"))

@@ -145,6 +145,22 @@ def test_upgrade_keeps_a_round_that_an_earlier_release_has_leaked(start_network)
     assert_known_round_is_late(network, round_number)
 
 
+@pytest.mark.parametrize("source_name", ["directory", "snapshot"])
+def test_copy_keeps_a_round_that_an_earlier_release_has_leaked(tmp_path, start_network, create_network, source_name):
+    original, copy = start_network('beacon_period = "1h"'), create_network("copy")
+    original.inject_fault("leak_round", count=1)
+    original.save_records([build_draw("selected", 9)])
+    wait_for_public_round(original, 9)
+    original.stop_nodes()
+    # Releases up to 0.3.0 stored no leaked round.
+    shutil.rmtree(original.directory / "operators")
+    sources = {"directory": original.directory, "snapshot": tmp_path / "original.snapshot"}
+    original.require_command("snapshot", sources["snapshot"])
+    copy.start_nodes("--from", sources[source_name])
+
+    assert_future_round_is_late(copy)
+
+
 def assert_future_round_is_late(network):
     """An hour's period keeps round 9 in the future, and a pending draw's flag precedes that of a later one."""
     position = network.save_records([build_draw("known", 9)])["first_position"]

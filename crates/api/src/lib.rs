@@ -10,5 +10,8 @@ pub mod timed_out_views;
 
 pub use model::*;
 pub use problem::{PROBLEM_CONTENT_TYPE, Problem, ProblemCode};
-pub use proof::{DrawProof, PROOF_FORMAT_VERSION, ProofError, RecordProof, verify_record_proof};
+pub use proof::{
+    DrawProof, PROOF_FORMAT_VERSION, ProofError, RecordProof, find_batch, select_proof_version,
+    verify_record_proof,
+};
 pub use test_controls::*;

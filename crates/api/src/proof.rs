@@ -5,13 +5,21 @@ use utoipa::ToSchema;
 use wildgate_beacon::{DrawRequest, DrawState, find_forced_outcome};
 use wildgate_types::merkle::{compute_root, hash_leaf};
 use wildgate_types::{
-    BatchError, BatchHeader, Block, BlsSignature, CommittedSegment, Committee, Digest, Genesis, GenesisError,
-    Height, Position, Round, SegmentError, SignedBatchHeader, compute_beacon_value,
+    BatchError, BatchHeader, Block, BlsSignature, CommittedSegment, Committee, Digest, FormatVersion,
+    Genesis, GenesisError, Height, Position, Round, SegmentError, SignedBatchHeader, compute_beacon_value,
 };
 
 use crate::Draw;
 
 pub const PROOF_FORMAT_VERSION: u32 = 1;
+const UPGRADED_PROOF_VERSION: u32 = 2;
+
+/// The `format_version` of a proof of a record in the batch of `header`. A verifier of version 1 refuses a clock in a
+/// network whose genesis has version 1.
+pub fn select_proof_version(committee: &Committee, header: &BatchHeader) -> u32 {
+    let is_upgraded = committee.get_format_version() == FormatVersion::V1 && header.clock.is_some();
+    if is_upgraded { UPGRADED_PROOF_VERSION } else { PROOF_FORMAT_VERSION }
+}
 
 /// Links a record to its writer's signed batch header, and that header to a quorum's commit proof.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -86,8 +94,10 @@ impl DrawProof {
 
 #[derive(Debug, thiserror::Error)]
 pub enum ProofError {
-    #[error("the proof's format_version is {0}; this release reads version {PROOF_FORMAT_VERSION}")]
+    #[error("the proof's format_version is {0}; this release reads versions up to {UPGRADED_PROOF_VERSION}")]
     FormatVersion(u32),
+    #[error("the proof's format_version is {actual}; its batch header requires {expected}")]
+    HeaderVersion { actual: u32, expected: u32 },
     #[error("the proof's network_id is {actual}; the genesis has {expected}")]
     Network { actual: Digest, expected: Digest },
     #[error(transparent)]
@@ -114,7 +124,7 @@ impl RecordProof {
     /// Like [`verify_record_proof`], for a caller that has already checked the genesis.
     pub fn verify_against(&self, committee: &Committee) -> Result<(), ProofError> {
         let &Self { format_version, network_id, position, height, .. } = self;
-        if format_version != PROOF_FORMAT_VERSION {
+        if !(PROOF_FORMAT_VERSION..=UPGRADED_PROOF_VERSION).contains(&format_version) {
             return Err(ProofError::FormatVersion(format_version));
         }
         if network_id != committee.get_network_id() {
@@ -127,6 +137,10 @@ impl RecordProof {
             .and_then(|block| find_batch(block, position))
             .ok_or(ProofError::Location { height, position })?;
         batch.verify_signature(committee)?;
+        let expected = select_proof_version(committee, &batch.header);
+        if format_version != expected {
+            return Err(ProofError::HeaderVersion { actual: format_version, expected });
+        }
         let leaf_hash = hash_leaf(self.record.as_bytes());
         let root = compute_root(leaf_hash, index, batch.header.record_count as usize, &self.path);
         if root != Some(batch.header.records_root) {
@@ -147,7 +161,7 @@ pub fn verify_record_proof(genesis: &Genesis, proof: &RecordProof) -> Result<(),
 }
 
 /// The batch of `block` that contains `position`, and the record's index in it.
-fn find_batch(block: &Block, position: Position) -> Option<(&SignedBatchHeader, usize)> {
+pub fn find_batch(block: &Block, position: Position) -> Option<(&SignedBatchHeader, usize)> {
     let mut index = position.0.checked_sub(block.first_position.0)?;
     for batch in &block.batches {
         match index.checked_sub(batch.header.record_count.into()) {

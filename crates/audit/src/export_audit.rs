@@ -94,6 +94,15 @@ pub fn audit_export(input: impl BufRead, expected_network_id: Option<Digest>) ->
         }
         let read_block = |height| read_height(&mut reader, height);
         let chain = chain.verify_blocks(proof.as_deref(), read_block, check_summary)?;
+        if checkpoint.is_none() && committee.get_format_version() == FormatVersion::V1 {
+            let has_clock = !chain.get_ledger().follows_leader_time();
+            let expected = if has_clock { UPGRADED_EXPORT_VERSION } else { FormatVersion::V1 as u32 };
+            if version != expected {
+                return Err(create_violation(format!(
+                    "line 1 has format_version {version}; its batch headers require {expected}"
+                )));
+            }
+        }
         reader.allows_forced_outcomes = false;
         chain.add_to_report(report, None);
         report.set_verdict(

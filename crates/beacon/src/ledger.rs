@@ -182,7 +182,7 @@ impl BeaconLedger {
     }
 
     /// In format version 1, the first header with a clock activates the rules of version 2.
-    fn follows_leader_time(&self) -> bool {
+    pub fn follows_leader_time(&self) -> bool {
         self.format_version == FormatVersion::V1 && !self.clock.has_reading()
     }
 

@@ -15,6 +15,7 @@ use wildgate_types::{Digest, ProducerClock, Round, RoundRange};
 const ROUND_FILE: (&str, u32) = ("round.json", 1);
 const EARLY_ROUND_FILE: (&str, u32) = ("early-rounds.json", 2);
 const READING_FILE: (&str, u32) = ("readings.json", 2);
+pub(crate) const ROUND_FILE_NAMES: [&str; 2] = [ROUND_FILE.0, EARLY_ROUND_FILE.0];
 
 #[derive(Deserialize)]
 struct PublishedRound {

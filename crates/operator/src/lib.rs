@@ -8,4 +8,5 @@ mod process;
 mod selection_route;
 
 pub use early_round_files::store_early_rounds;
+pub use log_file::{create_complete_log, may_have_round_file};
 pub use process::run_operator;

@@ -11,11 +11,11 @@ use serde::{Deserialize, Serialize};
 use wildgate_directory::boot_id::get_boot_id;
 use wildgate_directory::data_dir::{ignore_not_found, replace_contents, sync_parent_directories};
 use wildgate_node::ShareTenure;
-use wildgate_operator_core::{LogContent, LogEntry, LogWrite};
+use wildgate_operator_core::{IMPORT_TIME_US, LogContent, LogEntry, LogWrite};
 use wildgate_types::{Digest, Round};
 
 use crate::early_round_files::EarlyRoundFiles;
-use crate::legacy_files::{import_legacy_files, remove_legacy_files};
+use crate::legacy_files::{ROUND_FILE_NAMES, import_legacy_files, remove_legacy_files};
 
 const LOG_FILE_NAME: &str = "signed-rounds.jsonl";
 const FORMAT_VERSION: u32 = 2;
@@ -67,6 +67,23 @@ impl FileHeader {
 
 pub(crate) fn encode_lines(values: &[impl Serialize]) -> serde_json::Result<String> {
     values.iter().map(|value| Ok(serde_json::to_string(value)? + "\n")).collect()
+}
+
+/// Whether the operator in `directory` may have a file with its signed rounds. Releases up to 0.3.0 wrote none.
+pub fn may_have_round_file(directory: &Path) -> bool {
+    let mut names = ROUND_FILE_NAMES.into_iter().chain([LOG_FILE_NAME]);
+    names.any(|name| !matches!(directory.join(name).try_exists(), Ok(false)))
+}
+
+/// Gives the stopped operator in `directory` a complete log with the entries of its other files. No tenure continues it.
+pub fn create_complete_log(directory: &Path, network_id: Digest) -> Result<()> {
+    let tenure =
+        ShareTenure { id: 0, previous_id: None, has_common_origin: false, has_other_directory: false };
+    let mut file = LogFile::new(directory, network_id, tenure);
+    let mut entries = file.read_content()?.entries;
+    entries.push(LogEntry::Complete);
+    // The imported commits have the time after `IMPORT_TIME_US`.
+    file.replace_entries(IMPORT_TIME_US + 2, &entries)
 }
 
 pub(crate) struct LogFile {

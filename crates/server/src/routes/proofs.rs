@@ -3,10 +3,9 @@
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::Response;
-use wildgate_api::PROOF_FORMAT_VERSION;
 use wildgate_api::schema::ProblemResponse;
-use wildgate_api::{DrawProof, Problem, RecordProof};
-use wildgate_types::{Position, encode_value};
+use wildgate_api::{DrawProof, Problem, RecordProof, find_batch, select_proof_version};
+use wildgate_types::{Position, SignedBatchHeader, encode_value};
 
 use super::draws::resolve_draw;
 use crate::RoundSource;
@@ -63,8 +62,10 @@ fn build_proof(reader: &ReadState, batch: &LoadedBatch, position: Position) -> R
         .source
         .read_segment(reader.index.get_committee(), batch.height, 1)
         .ok_or_else(|| create_unreadable(batch.height))?;
+    let header = segment.blocks.first().and_then(|block| find_batch(block, position));
+    let (SignedBatchHeader { header, .. }, _) = header.ok_or_else(|| create_unreadable(batch.height))?;
     Ok(RecordProof {
-        format_version: PROOF_FORMAT_VERSION,
+        format_version: select_proof_version(reader.index.get_committee(), header),
         network_id: reader.index.get_committee().get_network_id(),
         position,
         height: batch.height,
