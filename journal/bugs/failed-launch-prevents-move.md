@@ -9,3 +9,9 @@
 **Fix.** A launch that fails restores the mark that it found, once its nodes have exited.
 
 **Tests.** `test_failed_launch_keeps_the_kind_of_the_last_stop`, `test_failed_upgrade_on_full_disk_prevents_move`.
+
+## A launch that passed on an almost full disk
+
+A model tester showed the same refusal after a launch with 4 or 8 KiB free. The reserve of 128 KiB for the stop failed as a whole, and the stop then had no space.
+With 132 KiB free, the reserve left none for the launch. Its room for growth is now at most half of the free space. Such a launch fails and stays movable, or has a reserve.
+Test: `test_launch_on_almost_full_disk_prevents_move`.

@@ -1,5 +1,6 @@
 """A directory that is moved to another disk or machine keeps every record."""
 
+import json
 import os
 import shutil
 
@@ -96,6 +97,36 @@ def test_failed_launch_keeps_the_kind_of_the_last_stop(network, create_network, 
     shutil.copytree(network.directory, copy.directory)
     result = copy.launch_nodes()
     assert (result.returncode, "running or killed" in result.stderr) == (int(is_killed), is_killed), result.stderr
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_failed_launch_keeps_the_kind_of_the_last_stop_of_release_0_3_0(create_network, is_killed):
+    """Its history lacks `lacks_clean_stop`, and an audit relies on that field after the launch."""
+    network = create_network()
+    shutil.copytree(REPOSITORY / "crates/cli/tests/fixtures/release-0.3.0/data", network.directory)
+    if is_killed:
+        path = network.directory / "network.json"
+        path.write_text(path.read_text().replace('"supervisor_pid": null', f'"supervisor_pid": {2**22 + 1}'))
+    (network.directory / "logs/gateway-0.log").mkdir(parents=True)
+    require_setup("gateway 0 failed" in network.launch_nodes().stderr, "the launch has not failed at the gateway")
+    assert json.loads((network.directory / "history.json").read_text())["lacks_clean_stop"] == is_killed
+
+
+@pytest.mark.needs("root")
+@pytest.mark.parametrize("free_kib", [4, 8, 12, 132])
+def test_launch_on_almost_full_disk_prevents_move(stack, tmp_path, network, create_network, free_kib):
+    """The launch may pass or fail."""
+    network.save_values([0])
+    network.require_command("down")
+    mount_point = mount_tmpfs(stack, tmp_path / "disk", "100M")
+    full, moved = create_network(mount_point / "network"), create_network("moved")
+    run_tool("cp", "-a", network.directory, full.directory)
+    (mount_point / "filler").write_bytes(bytes(shutil.disk_usage(mount_point).free - (free_kib << 10)))
+    full.launch_nodes()
+    full.stop_nodes()
+    run_tool("mv", full.directory, moved.directory)
+    moved.assert_launch()
+    assert moved.read_values() == [0]
 
 
 def test_replaced_adopter_prevents_resume(stack, tmp_path):

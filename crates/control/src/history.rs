@@ -12,6 +12,7 @@ use wildgate_plan::PersistentFaultState;
 use wildgate_scenario::fault::Disk;
 use wildgate_types::{Peer, Rank};
 
+use crate::descriptor::NetworkDescriptor;
 use crate::directory_marker::DirectoryMarker;
 use crate::snapshot::RestoreSummary;
 
@@ -157,6 +158,12 @@ impl MachineHistory {
         let mut history: Self =
             read_json_up_to_version(&data_dir.get_history_path(), HISTORY_FORMAT_VERSION)?;
         history.lasting.import_reservations();
+        // Releases up to 0.3.0 show a clean stop only in the descriptor, and that of 0.1.0 stored no confirmations.
+        if history.format_version == 1 && history.was_ready {
+            let is_stopped = NetworkDescriptor::read_from(data_dir.get_path())
+                .is_ok_and(|descriptor| descriptor.supervisor_pid.is_none());
+            history.lacks_clean_stop = !is_stopped || history.confirmed_blocks.is_empty();
+        }
         Ok(Self { format_version: HISTORY_FORMAT_VERSION, ..history })
     }
 

@@ -8,6 +8,7 @@ use wildgate_control::addresses::derive_instance_id;
 use wildgate_control::history::MachineHistory;
 use wildgate_control::settings::Settings;
 use wildgate_directory::data_dir::{DataDir, PRIVATE_FILE_MODE, recreate_file, remove_file};
+use wildgate_directory::disk_space::read_free_bytes;
 use wildgate_directory::role::Role;
 use wildgate_snapshot::{check_copy, check_resume};
 use wildgate_storage::LOG_FILE_NAME;
@@ -85,7 +86,9 @@ pub(crate) fn record_launch(
 /// Without the record of a clean stop, a directory that has filled its disk could not be moved to a larger one.
 fn reserve_space(data_dir: &DataDir) -> std::io::Result<()> {
     const HISTORY_GROWTH_BYTES: u64 = 128 << 10;
-    let size = data_dir.get_history_path().metadata()?.len() + HISTORY_GROWTH_BYTES;
+    // A larger reserve would fail as a whole, or leave the launch no space.
+    let max_growth_bytes = read_free_bytes(data_dir.get_path()).map_or(u64::MAX, |free_bytes| free_bytes / 2);
+    let size = data_dir.get_history_path().metadata()?.len() + HISTORY_GROWTH_BYTES.min(max_growth_bytes);
     let file = recreate_file(&data_dir.get_reserve_path(), PRIVATE_FILE_MODE)?;
     Ok(rustix::fs::fallocate(file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, size)?)
 }
