@@ -10,6 +10,6 @@ The first gateway then resumed, and saved the first attempt.
 **Fix.** An attempt's wait counts toward the window too, and beyond it the attempt gets 503. So once one attempt is refused for its age, all earlier ones are.
 The alternative, to admit any retry while no key is forgotten, would make the documented 422 depend on the log's size.
 
-**Cost.** With `retain`, a keyed write that waits for a whole window before its admission is refused.
+**Cost.** With `retain`, a keyed write that waits for a whole window before its admission [can be refused](short-window-drops-held-write.md).
 
 **Tests.** `test_first_attempt_is_not_saved_after_its_retry_was_refused`, `no_earlier_attempt_is_admitted_after_a_retry_was_refused_for_its_age`.

@@ -204,3 +204,27 @@ def test_third_gateway_takes_the_lease_after_a_removal(start_network):
     network.inject_fault("gateway_crash", gateways=[0, 1])
     assert send_retry(network, "bet", index=2).status == 200
     assert "the index ends at height 0," not in (network.directory / "logs/gateway-2.log").read_text()
+
+
+@pytest.mark.parametrize("fault_type", ["hold_write", "save_late"])
+def test_write_that_a_fault_holds_beyond_the_window_is_saved(start_network, fault_type):
+    network = start_network('retain = "1GB"\nretry_window = "1s"\n')
+    network.retry_write().require_body()
+    network.inject_fault(fault_type, count=1, delay="1100ms")
+    assert network.write_records(key="bet").status == (504 if fault_type == "save_late" else 200)
+    assert wait_until(lambda: network.get_status()["record_count"] == 2, 30)
+
+
+def test_held_write_is_not_saved_after_the_former_holder_has_refused_its_retry(stack, start_network):
+    network = start_network('gateways = 2\nretain = "1GB"\nretry_window = "1s"\n')
+    network.retry_write().require_body()
+    fault_id = network.inject_fault("hold_write", gateways=[1], key=BET["key"])
+    connection = stack.enter_context(socket.create_connection(parse_address(network.get_url(index=1)), 60))
+    connection.sendall(build_write_head(BODY, "Idempotency-Key: bet\r\n") + BODY)
+    time.sleep(1.1)
+    assert_expired(send_retry(network, "bet", {"Wildgate-Retry-Age": "1100"}))
+    network.restart_gateway(gateways=[0])
+    network.end_fault(fault_id)
+    assert read_message(stack.enter_context(connection.makefile("rb")))[9:12] in (b"503", b"504")
+    network.retry_write(index=1).require_body()
+    assert network.get_status(index=1)["record_count"] == 2

@@ -1,5 +1,6 @@
 //! Refuses an attempt whose key may have been saved and then forgotten, which only happens with `retain`.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use axum::http::{HeaderMap, StatusCode};
@@ -49,9 +50,11 @@ impl AttemptAge {
     /// Call it after a lookup has not found the key. `retry_window_s` is the one in force.
     ///
     /// Once an attempt has got 422, no earlier one passes, so a read of the log then shows the write's outcome.
+    /// No gateway has answered 422 for an age after `last_refusal_us`, which this updates.
     pub fn check_new_key(
         self,
         now_us: u64,
+        last_refusal_us: &AtomicU64,
         retry_window_s: Option<u32>,
         horizon: Option<KeyHorizon>,
     ) -> Result<(), Problem> {
@@ -65,17 +68,23 @@ impl AttemptAge {
         });
         let exceeds_window = |age| retry_window_s.is_some_and(|limit| age > convert_window(limit));
         let wait = Duration::from_micros(now_us.saturating_sub(self.arrival_us));
+        let precedes_refusal = self.arrival_us <= last_refusal_us.load(Ordering::Relaxed);
         match retry_age {
-            Some(age) if is_beyond_horizon || exceeds_window(age) => Err(create_expired_key(format!(
-                "the first attempt preceded this one by {} ms, so its key may have expired; read the log to learn whether the write was saved",
-                age.as_millis()
-            ))),
+            Some(age) if is_beyond_horizon || exceeds_window(age) => {
+                last_refusal_us.fetch_max(now_us, Ordering::Relaxed);
+                Err(create_expired_key(format!(
+                    "the first attempt preceded this one by {} ms, so its key may have expired; read the log to learn whether the write was saved",
+                    age.as_millis()
+                )))
+            }
             None if is_beyond_horizon => Err(Problem::create_unavailable(
                 "this attempt reached the gateway over a quarter of retry_window_s ago, so its key may have expired",
             )),
-            _ if exceeds_window(retry_age.unwrap_or_default() + wait) => Err(Problem::create_unavailable(
-                "retry_window_s has ended while this attempt waited in the gateway",
-            )),
+            _ if precedes_refusal && exceeds_window(retry_age.unwrap_or_default() + wait) => {
+                Err(Problem::create_unavailable(
+                    "retry_window_s has ended while this attempt waited in the gateway",
+                ))
+            }
             _ => Ok(()),
         }
     }
@@ -110,7 +119,7 @@ mod tests {
             };
             let horizon = KeyHorizon { time_us: horizon_ms * 1_000, retry_window_s: earlier_window_s };
             let is_admitted =
-                attempt.check_new_key(attempt.arrival_us, Some(window_s), Some(horizon)).is_ok();
+                attempt.check_new_key(attempt.arrival_us, &0.into(), Some(window_s), Some(horizon)).is_ok();
             assert!(!is_admitted || first_time_ms + lifetime_ms >= horizon_ms, "{horizon:?}, {age_ms} ms");
             admission_count += usize::from(is_admitted);
         }
@@ -119,7 +128,16 @@ mod tests {
 
     #[test]
     fn wait_within_the_window_refuses_nothing_while_no_key_is_forgotten() {
-        assert!(AttemptAge::default().check_new_key(1_000_000, Some(1), None).is_ok());
+        assert!(AttemptAge::default().check_new_key(1_000_000, &1.into(), Some(1), None).is_ok());
+    }
+
+    #[test]
+    fn wait_beyond_the_window_is_refused_only_if_a_refusal_has_followed_the_arrival() {
+        let attempt = AttemptAge { arrival_us: 10, retry_age_ms: None };
+        let is_admitted = |last_refusal_us: u64| {
+            attempt.check_new_key(9_000_000, &last_refusal_us.into(), Some(1), None).is_ok()
+        };
+        assert_eq!([9, 10, 11].map(is_admitted), [true, false, false]);
     }
 
     #[test]
@@ -133,9 +151,13 @@ mod tests {
             let (window_s, age_ms) = (Some(rng.random_range(1..4)), rng.random_range(1..6_000));
             let earlier = create_attempt(if rng.random() { 0 } else { rng.random_range(0..age_ms) });
             let refusal_us = age_ms * 1_000 + rng.random_range(0..1_000_000);
-            let result = create_attempt(age_ms).check_new_key(refusal_us, window_s, None);
+            let last_refusal_us = &0.into();
+            let result = create_attempt(age_ms).check_new_key(refusal_us, last_refusal_us, window_s, None);
             if result.is_err_and(|problem| problem.status == 422) {
-                assert!(earlier.check_new_key(refusal_us, window_s, None).is_err(), "age_ms={age_ms}");
+                assert!(
+                    earlier.check_new_key(refusal_us, last_refusal_us, window_s, None).is_err(),
+                    "age_ms={age_ms}"
+                );
                 refusal_count += 1;
             }
         }

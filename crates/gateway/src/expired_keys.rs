@@ -1,5 +1,8 @@
 //! What the holder of the write lease knows about the keys that `retain` has removed from its index.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
 use wildgate_api::Problem;
 use wildgate_control::retention::RemovedKeys;
 use wildgate_directory::data_dir::DataDir;
@@ -17,6 +20,8 @@ pub(crate) struct ExpiredKeys {
     hashes: RemovedKeys,
     /// `None` while no key is forgotten.
     horizon: Option<KeyHorizon>,
+    /// For `AttemptAge::check_new_key`. It is at least the start of the tenure, as earlier holders' refusals are unknown.
+    pub last_refusal_us: Arc<AtomicU64>,
 }
 
 impl ExpiredKeys {
@@ -29,7 +34,12 @@ impl ExpiredKeys {
         let hashes = RemovedKeys::read_newest(network_dir, first_height)?;
         let retry_window_s = hashes.retry_window_s.or(retry_window_s).unwrap_or_default();
         let horizon = KeyHorizon { time_us: get_monotonic_time_us(), retry_window_s };
-        Ok(Self { first_height, horizon: (!hashes.is_complete).then_some(horizon), hashes })
+        Ok(Self {
+            first_height,
+            horizon: (!hashes.is_complete).then_some(horizon),
+            hashes,
+            ..Self::default()
+        })
     }
 
     /// Fails if a key that the index lacks is or may be that of a removed request.
@@ -43,7 +53,12 @@ impl ExpiredKeys {
             Some(position) => Err(create_expired_key(format!(
                 "a request with this Idempotency-Key was saved at position {position}, which `retain` has removed"
             ))),
-            None => age.check_new_key(get_monotonic_time_us(), retry_window_s, self.horizon),
+            None => age.check_new_key(
+                get_monotonic_time_us(),
+                &self.last_refusal_us,
+                retry_window_s,
+                self.horizon,
+            ),
         }
     }
 }

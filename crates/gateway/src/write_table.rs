@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use axum::http::StatusCode;
 use futures::FutureExt;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use wildgate_api::{Problem, ProblemCode, Receipt};
 use wildgate_client::{SharedReceipt, WriteError};
+use wildgate_node::tracer::get_monotonic_time_us;
 use wildgate_types::{Height, Position, ProducerId, Round};
 
 use crate::expired_keys::ExpiredKeys;
@@ -169,8 +171,10 @@ impl WriteTable {
     }
 
     /// Call it before the index loses the keys below `keys.first_height`. Returns the former ones, whose release is slow.
-    pub fn replace_expired_keys(&self, keys: ExpiredKeys) -> Arc<ExpiredKeys> {
-        std::mem::replace(&mut self.0.lock().expired_keys, keys.into())
+    pub fn replace_expired_keys(&self, mut keys: ExpiredKeys) -> Arc<ExpiredKeys> {
+        let former = &mut self.0.lock().expired_keys;
+        keys.last_refusal_us = former.last_refusal_us.clone();
+        std::mem::replace(former, keys.into())
     }
 
     pub fn get_expiry_height(&self) -> Height {
@@ -315,6 +319,9 @@ impl TableState {
         unstored_requests: SavedRequests,
         lease_generation: Option<u64>,
     ) {
+        if lease_generation != self.lease_generation {
+            self.expired_keys.last_refusal_us.store(get_monotonic_time_us(), Ordering::Relaxed);
+        }
         (self.index, self.unstored_requests, self.lease_generation) =
             (index, unstored_requests, lease_generation);
         self.lookup_error = None;
