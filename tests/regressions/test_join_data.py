@@ -132,3 +132,14 @@ def test_machine_without_a_network_does_not_wait_for_its_orphan_timeout(fleet):
     launch.kill_processes()
     assert machine.wait_for_exit(30) == 1
     assert "has been unreachable for 3s" in machine.read_errors()
+
+
+@pytest.mark.needs("root", "setpriv")
+def test_launch_as_root_locks_out_the_owner_of_a_rendezvous(fleet, public_directory):
+    owner_prefix = ("setpriv", "--reuid=61003", "--regid=61003", "--clear-groups")
+    options = ("--machines", 2, "--rendezvous", fleet.rendezvous, "--json", "--validators", 4)
+    command = (public_directory / "wildgate", "up", *options, "--data-dir", public_directory / "net")
+    for prefix in owner_prefix, (), owner_prefix:
+        machines, launch = fleet.join_machines(2), fleet.start_command(*prefix, *command)
+        stop_network(launch, launch.read_network(), machines)
+        assert {path.stat().st_uid for path in (public_directory / "net").rglob("*")} == {61_003}

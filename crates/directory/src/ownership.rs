@@ -8,30 +8,28 @@ use std::process::Command;
 use anyhow::{Context, Result};
 use nix::unistd::{geteuid, getuid, setegid, seteuid};
 
-use crate::data_dir::{DataDir, is_present};
+use crate::data_dir::DataDir;
 
 const OWNER_VARIABLE: &str = "WILDGATE_NODE_OWNER_UID";
 
 /// Makes a process of root, and its children, create files as the user who owns the network and its directory.
 /// The real user id stays, so that the process can still signal the command of a run.
 pub fn switch_to_network_owner(data_dir: &DataDir) -> Result<()> {
-    // Every launch replaces this file, so it belongs to the user of the last one.
-    let history_path = data_dir.get_history_path();
-    if !geteuid().is_root() || !is_present(&history_path)? {
+    // Every launch replaces the history, so it belongs to the user of the last one. A rendezvous has none.
+    let mut paths = [data_dir.get_history_path(), data_dir.get_rendezvous_path()].into_iter();
+    let Some(path) = paths.find(|path| geteuid().is_root() && path.exists()) else { return Ok(()) };
+    let (file, directory) = (fs::metadata(path)?, fs::metadata(data_dir.get_path())?);
+    if file.uid() == 0 || file.uid() != directory.uid() {
         return Ok(());
     }
-    let (history, directory) = (fs::metadata(history_path)?, fs::metadata(data_dir.get_path())?);
-    if history.uid() == 0 || history.uid() != directory.uid() {
-        return Ok(());
-    }
-    let result = setegid(history.gid().into()).and_then(|()| seteuid(history.uid().into()));
+    let result = setegid(file.gid().into()).and_then(|()| seteuid(file.uid().into()));
     // Root can lack the capability. It needs none on a mount that reports one owner for every file, as CIFS does.
     let read_new_owner = || tempfile::tempfile_in(data_dir.get_path())?.metadata().map(|file| file.uid());
-    if result.is_err() && read_new_owner().is_ok_and(|uid| uid == history.uid()) {
+    if result.is_err() && read_new_owner().is_ok_and(|uid| uid == file.uid()) {
         return Ok(());
     }
     result.with_context(|| {
-        format!("cannot switch to user {}, who owns {}", history.uid(), data_dir.get_path().display())
+        format!("cannot switch to user {}, who owns {}", file.uid(), data_dir.get_path().display())
     })
 }
 

@@ -26,6 +26,7 @@ use wildgate_control::{
 };
 use wildgate_directory::data_dir::{FORMAT_VERSION, open_log, remove_directory, remove_file, write_json};
 use wildgate_directory::file_copies::{store_file_copies, write_json_with_copy};
+use wildgate_directory::ownership::switch_to_network_owner;
 use wildgate_plan::READY_TIMEOUT;
 use wildgate_types::ByteArray;
 use wildgate_types::counts::{format_count, select_form};
@@ -122,6 +123,7 @@ async fn open_directory(
         .create_directory()
         .with_context(|| format!("cannot use {path} as the data directory"))?;
     let data_dir = request.data_dir.enter_directory()?;
+    switch_to_network_owner(&data_dir)?;
     set_expired_lease(request.expired_lease.clone());
     let lock = acquire_lock(&data_dir).await?;
     let file = match RendezvousFile::read_from(&data_dir)? {
