@@ -15,3 +15,12 @@
 
 A model tester showed that 0.5.0 restored such a copy with 5 of 10 records and only a warning, since `rsync` skips `receipt.bin` too. It now copies the
 [name of the last confirmed block](../launch-evidence.md#copies-of-a-running-network), and `--from` refuses logs without that block. Test: `test_restore_after_second_rsync_lacks_records`.
+
+## A restore skips the files of a network that was killed just after a stop
+
+**Open.** A model tester stopped a network, took a backup, resumed it, and killed it within 2 s of the stop. Its last writes then had the second that the stop had set in advance.
+`rsync -a --delete` of the backup skipped the validators' logs and `receipt.bin`, and `up` resumed the later records, in 4 of 4 attempts. If it skips only some, `up` can refuse the directory.
+
+Any future second can meet a later write. A past one would hide the files from `rsync --update`. A launch could wait until that second has passed, which would add up to 2 s to each
+resume that follows a stop at once, so that was not built. `rsync --checksum` and an empty directory both avoid it.
+Test: the expected failure `test_rsync_restores_a_backup_over_a_network_that_was_killed_in_the_second_of_its_stop`.

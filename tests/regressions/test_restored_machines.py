@@ -162,8 +162,7 @@ def test_backup_of_a_rolled_back_validator_that_has_recovered_is_behind(start_cl
     assert "an earlier backup" in str(restored_machines[1].boot_machine())
 
 
-@pytest.mark.parametrize("extension", ["blocks", "data"])
-def test_backups_without_segments_are_refused(start_cluster, extension):
+def start_with_segments(start_cluster):
     cluster = start_cluster(4, '[tuning]\nsegment_size = "256KiB"', validator_count=4)
     log_paths = [path for machine in cluster.machines for path in machine.directory.glob("*/*/chain.log")]
 
@@ -172,13 +171,29 @@ def test_backups_without_segments_are_refused(start_cluster, extension):
         # The log refers to a segment before the next one is written.
         return all(len(list(path.parent.glob("*.blocks"))) > 1 for path in log_paths)
 
+    require_setup(wait_until(has_sealed, 90), "a node has not sealed two segments")
+    return cluster
+
+
+@pytest.mark.open_bug("every machine has started")
+def test_machines_whose_segments_are_all_damaged_are_refused(start_cluster):
+    cluster = start_with_segments(start_cluster)
+    stop_machines(cluster.machines)
+    for machine in cluster.machines:
+        for path in machine.directory.glob("*/*/*.data"):
+            path.write_bytes(bytes(path.stat().st_size))
+    assert any(machine.boot_machine() for machine in cluster.machines), "every machine has started"
+
+
+@pytest.mark.parametrize("extension", ["blocks", "data"])
+def test_backups_without_segments_are_refused(start_cluster, extension):
     def restore_without_files(machines):
         for machine in machines:
             shutil.rmtree(machine.directory)
             ignore_files = shutil.ignore_patterns(f"*.{extension}")
             shutil.copytree(machine.directory.with_suffix(".backup"), machine.directory, ignore=ignore_files)
 
-    require_setup(wait_until(has_sealed, 90), "a node has not sealed two segments")
+    cluster = start_with_segments(start_cluster)
     values = cluster.read_values()
     stop_machines(cluster.machines)
     create_backups(cluster.machines)

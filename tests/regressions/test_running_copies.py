@@ -144,6 +144,24 @@ def test_rsync_after_short_run_skips_logs(network):
     assert stop_after_write(write_time_s) > first_time_s
 
 
+@pytest.mark.needs("rsync")
+@pytest.mark.open_bug("the backup is not restored")
+def test_rsync_restores_a_backup_over_a_network_that_was_killed_in_the_second_of_its_stop(network, tmp_path):
+    """The modification times are set as by a launch, a write and a kill within 2 s of the stop."""
+    backup = tmp_path / "backup"
+    network.save_values([0])
+    network.require_command("down")
+    run_tool("rsync", "-a", f"{network.directory}/", backup)
+    network.start_nodes()
+    network.save_values([1])
+    network.kill_nodes()
+    path = "gateways/0/receipt.bin"
+    shutil.copystat(backup / path, network.directory / path)
+    run_tool("rsync", "-a", "--delete", f"{backup}/", network.directory)
+    assert network.launch_nodes().returncode == 0, "the backup is not restored"
+    assert network.read_values() == [0], "the backup is not restored"
+
+
 def copy_across_gateway_restart(network, copy):
     network.save_values(range(5))
     copy_files(network, copy)
