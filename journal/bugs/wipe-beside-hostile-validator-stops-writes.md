@@ -9,3 +9,16 @@
   holds takes a third fault, and the reference states that limit.
 - **Cost.** A scenario that relied on the outage must give its `hostile` fault a `duration`. Two tests do so now, and keep their wipes: `test_wipe_beside_hostile_ends_network` and `test_up_cannot_resume_after_wipe_beside_hostile`.
 - **Tests.** `wipe_must_leave_a_quorum_beside_lasting_withholders_of_votes`, `test_wipe_beside_hostile_validator_stops_writes`.
+
+## The other order, and a first launch
+
+A model tester found two faults of that fix on the real system, with 4 validators.
+
+- **A `silent` fault that started during a wipe was accepted**, from the API or a schedule, and no write succeeded afterwards. The check ran only for wipes. It now also refuses or postpones
+  a `hostile` fault that withholds votes without a `duration`. On a resume with lost validators, such a fault therefore starts after their recovery.
+- **A wipe without `at` never started** beside a `silent` validator, although release 0.5.0 ran that scenario and took writes. Before a network's first start no validator has a state to recover, so the check is skipped then.
+
+A wrong guess: `faulty_relay` seemed to be counted needlessly, since a wipe beside it recovered in 2 s on 0.5.0. With repeated wipes, one of the first three did not recover in 40 s, with 4, 10 and 31 validators.
+Beside each of ten behaviors that are not counted, 5 to 8 wipes in a row recovered.
+
+The tests are `lasting_withholder_of_votes_must_leave_a_quorum_beside_lost_validators` and `tests/regressions/test_wipes_beside_hostile.py`.

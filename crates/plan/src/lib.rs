@@ -520,9 +520,23 @@ impl FaultPlan {
             let problem = format!("cannot start: {MAX_ACTIVE_FAULT_COUNT} faults are in force");
             return Err(Refusal::Final(FieldError { field: "type".into(), problem }));
         }
-        if !self.lasting.is_raised_by(fault, targets) {
-            return Ok(());
+        if self.lasting.is_raised_by(fault, targets) {
+            self.check_lasting_limits(scenario, fault, targets)?;
         }
+        // Before a network's first start, no validator has a state to recover.
+        let has_state = self.is_resumed || self.ready_clock_ms.is_some();
+        if has_state && (fault.destroys_validator_state() || withholds_votes_indefinitely(fault)) {
+            self.check_recovery_limit(scenario, targets).map_err(Refusal::Temporary)?;
+        }
+        Ok(())
+    }
+
+    fn check_lasting_limits(
+        &self,
+        scenario: &Scenario,
+        fault: &Fault,
+        targets: &[u16],
+    ) -> Result<(), Refusal> {
         let lasting = &self.lasting;
         if fault.destroys_validator_state() {
             lasting.check_loss_limit(scenario, targets).map_err(Refusal::Temporary)?;
@@ -535,18 +549,13 @@ impl FaultPlan {
                 .check_byzantine_limit(scenario, targets, lasting.list_rolled_back())
                 .map_err(Refusal::Temporary)?;
         }
-        if fault.destroys_validator_state() {
-            self.check_recovery_limit(scenario, targets).map_err(Refusal::Temporary)?;
-        }
         Ok(())
     }
 
     /// A validator that has lost its state recovers only while a quorum of others votes, so the end of its fault would not
-    /// end the outage. A `hostile` fault with a `duration` only delays the recovery.
+    /// end the outage, whichever fault comes first. A `hostile` fault with a `duration` only delays the recovery.
     fn check_recovery_limit(&self, scenario: &Scenario, targets: &[u16]) -> Result<(), FieldError> {
-        let records = self.list_records().filter(|FaultRecord { fault, .. }| {
-            fault.duration.is_none() && fault.list_behaviors().iter().any(Behavior::withholds_votes)
-        });
+        let records = self.list_records().filter(|record| withholds_votes_indefinitely(&record.fault));
         let withholders: BTreeSet<u16> = records.flat_map(|record| record.targets.iter().copied()).collect();
         let (lost, limit) = (self.lasting.list_lost(), scenario.get_fault_limit());
         let total = BTreeSet::from_iter(withholders.iter().chain(&lost).chain(targets)).len();
@@ -554,7 +563,8 @@ impl FaultPlan {
             total <= limit.into(),
             "validators",
             "would leave {total} validators that do not vote, and beyond {limit} none recovers. Choose fewer or hostile \
-             ones, or give the hostile faults a duration. Hostile and withholding votes: {:?}. Not yet recovered: {:?}",
+             ones, wait for the recovery, or give the hostile faults a duration. Hostile and withholding votes: {:?}. \
+             Not yet recovered: {:?}",
             Vec::from_iter(&withholders),
             Vec::from_iter(&lost)
         );
@@ -594,6 +604,10 @@ impl FaultPlan {
             shared_counters,
         })
     }
+}
+
+fn withholds_votes_indefinitely(fault: &Fault) -> bool {
+    fault.duration.is_none() && fault.list_behaviors().iter().any(Behavior::withholds_votes)
 }
 
 #[cfg(test)]

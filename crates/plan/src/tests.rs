@@ -83,6 +83,21 @@ fn wipe_must_leave_a_quorum_beside_lasting_withholders_of_votes() {
 }
 
 #[test]
+fn lasting_withholder_of_votes_must_leave_a_quorum_beside_lost_validators() {
+    let scenario = parse_scenario(json!({"validators": 4}));
+    let mut plan = create_ready_plan(&scenario);
+    let create_hostile = |behavior, duration: Option<&str>| json!({"type": "hostile", "validators": [3], "behaviors": [behavior], "duration": duration});
+    request_fault(&mut plan, &scenario, json!({"type": "crash", "disk": "wipe", "validators": [1]})).unwrap();
+    request_fault(&mut plan, &scenario, create_hostile("censor", None)).unwrap();
+    request_fault(&mut plan, &scenario, create_hostile("silent", Some("1s"))).unwrap();
+    let error = request_fault(&mut plan, &scenario, create_hostile("silent", None)).unwrap_err();
+    assert!(error.to_string().contains("Not yet recovered: [1]"), "{error}");
+    plan.heal_all();
+    recover_validators(&mut plan);
+    request_fault(&mut plan, &scenario, create_hostile("silent", None)).unwrap();
+}
+
+#[test]
 fn scheduled_wipe_is_postponed_until_earlier_ones_have_recovered() {
     let wipe = json!({"type": "crash", "disk": "wipe", "validators": [1], "at": "1s", "every": "10s", "duration": "1s"});
     let scenario = parse_scenario(json!({"validators": 4, "faults": [wipe]}));

@@ -327,7 +327,7 @@ impl From<TruncationTarget> for Mode {
 /// counts from its wipe or rollback, or from the discovery of a damaged log, until it has its shards and
 /// votes again. A fault that would exceed this limit is refused. A scheduled one is postponed until enough
 /// validators have recovered. Validators whose `hostile` fault withholds votes and has no `duration` count too,
-/// since a recovery needs the votes of a quorum.
+/// since a recovery needs the votes of a quorum. Such a fault waits for the lost validators in the same way.
 #[derive(
     Clone,
     Copy,
