@@ -41,7 +41,8 @@ impl<Reply> Producer<Reply> {
 
     /// Selects the batches for the first block of `view`. With `has_batches`, its leader has been the standby.
     pub(super) fn start_delivery(&mut self, view: View, has_batches: bool) {
-        self.delivery.forwarder = None;
+        // The forwarder may be the standby, whose queued batches must stay.
+        self.output.former_leaders.extend(self.delivery.forwarder.take().filter(|_| !has_batches));
         if view.attempt > 0 {
             self.delivery.window.record_failed_view();
         }

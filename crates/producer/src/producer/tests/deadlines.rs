@@ -682,3 +682,35 @@ fn probe_time_that_a_burst_of_messages_explains_counts_half() {
     let cases = [(100, 0, 20), (100, 0, 120), (100, 0, 1_010), (100, 100, 120), (4, 0, 120)];
     assert_eq!(cases.map(measure_ms), [50, 200, 2_810, 350, 350]);
 }
+
+#[test]
+fn batches_queued_for_a_forwarder_are_discarded_when_the_leader_changes() {
+    let mut fixture = Fixture::start_active();
+    let ClientStatus { view, leader, .. } = fixture.producer.get_status();
+    let followers: Vec<u16> = (0..4).filter(|&index| Some(ValidatorIndex(index)) != leader).collect();
+    fixture.send_requests(&[1]);
+    // The successor is unreachable, so it does not become the standby.
+    let successor = fixture.producer.light_client.compute_successor().unwrap();
+    fixture.producer.poller.set_connected(successor, false);
+    let mut forwarder = None;
+    while forwarder.is_none() {
+        fixture.now.elapsed = fixture.producer.get_next_deadline();
+        assert!(fixture.now.elapsed < MAX_WAIT, "no batch was forwarded");
+        fixture.producer.handle_timer(fixture.now);
+        for Envelope { recipients, message } in fixture.poll_output().messages {
+            match message {
+                Message::Probe(probe) => followers
+                    .iter()
+                    .filter(|&&index| index != successor.0)
+                    .for_each(|&index| fixture.deliver_probe_reply(index, view, probe.probe_id)),
+                Message::ForwardedBatch(_) => forwarder = Some(recipients[0]),
+                _ => {}
+            }
+        }
+    }
+    fixture.deliver_timeout(leader.unwrap().0);
+    fixture.producer.handle_timer(fixture.now);
+    let former_leaders = fixture.poll_output().former_leaders;
+    assert!(fixture.get_attempt() > view.attempt);
+    assert!(former_leaders.iter().any(|&index| Some(index.into()) == forwarder), "{former_leaders:?}");
+}
