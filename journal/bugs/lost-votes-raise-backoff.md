@@ -54,5 +54,6 @@ The cost is a further copy of each proposal whose vote is missing after 0.3 s, f
 Lost second proposals still lengthen turns, and `recovery_time_with_faulty_leaders_does_not_depend_on_how_long_second_proposals_were_lost` is expected to fail. A follower learns of commits up to 3 s late,
 so a later proposal's time since the view's start would state a delay in every healthy view.
 
-`backoff_grows_with_the_root_of_the_time_that_views_fail` again required the bug. It now loses second proposals. Turns then alternate between `T` and `1.2 T`, probably because some get no certificate, and those add no step.
-So it takes the longest of three, which is 0.10 to 0.125 times the root of the outage. Its range moved there, and is slightly narrower. After 100 s the turn is the same with and without this change.
+`backoff_grows_with_the_root_of_the_time_that_views_fail` again required the bug. Its first replacement lost every proposal after a view's first, and fitted a new range to the result. A trace by a model tester showed
+that only two of five turns then get a certificate and add a step, probably because the others need a replacement of their first proposal. The test now loses only the proposals on a certificate of their own view.
+Each turn lasts `T` and adds 10 ms, so `T` is 0.141 to 0.154 times the root of the outage, and the earlier range holds again.

@@ -25,11 +25,10 @@ fn recovery_time_does_not_depend_on_the_length_of_an_outage() {
     }
 }
 
-/// The longest duration of `view_count` views after `outage` without the messages that `is_dropped` selects.
+/// The duration of a view after `outage` without the messages that `is_dropped` selects.
 fn measure_view_after_outage(
     outage: Duration,
     has_producer: bool,
-    view_count: usize,
     is_dropped: fn(&Message) -> bool,
 ) -> Duration {
     let mut cluster = start_cluster(1, 4, 4);
@@ -44,8 +43,7 @@ fn measure_view_after_outage(
         assert!(cluster.run_until(outage, |cluster| cluster.get_leaders().len() > view_count));
         cluster.get_time() - start_time
     };
-    measure_view();
-    let duration = (0..view_count).map(|_| measure_view()).max().unwrap_or_default();
+    let (_, duration) = (measure_view(), measure_view());
     cluster.heal_faults();
     let recovery_time = assert_live_and_safe(&mut cluster);
     assert!(recovery_time < 5 * SECOND, "{recovery_time:?} after {outage:?}");
@@ -57,18 +55,17 @@ fn measure_view_after_outage(
 fn backoff_grows_with_the_root_of_the_time_that_views_fail() {
     for outage_s in [100, 2_500, 10_000_u32] {
         let (outage, root) = (outage_s * SECOND, outage_s.isqrt() * SECOND);
-        let duration = measure_view_after_outage(outage, false, 1, |it| matches!(it, Message::Proposal(_)));
+        let duration = measure_view_after_outage(outage, false, |it| matches!(it, Message::Proposal(_)));
         assert!((root..root * 8 / 5).contains(&duration), "{duration:?} after {outage:?} without a producer");
-        // No reply states the delay of a view's second proposal, so the producer takes its small steps.
-        // Views of two lengths alternate then.
+        // No reply states the delay of the proposal after a view's first certificate. So each view lasts `T` and adds 10 ms
+        // to it, from about 0.6 s on: `T = sqrt(0.6^2 + 2 * 0.01 * outage)`, which is 0.141 to 0.154 times the root.
         let duration = measure_view_after_outage(
             outage,
             true,
-            3,
-            |it| matches!(it, Message::Proposal(proposal) if proposal.block.rank.step > 1),
+            |it| matches!(it, Message::Proposal(proposal) if proposal.block.parent_certificate.vote.rank.view == proposal.block.rank.view),
         );
         assert!(
-            (root / 10..root * 2 / 15).contains(&duration),
+            (root * 2 / 15..root * 2 / 11).contains(&duration),
             "{duration:?} after {outage:?} with a producer"
         );
     }
@@ -78,7 +75,7 @@ fn backoff_grows_with_the_root_of_the_time_that_views_fail() {
 #[test]
 fn lost_proposals_do_not_raise_the_backoff_of_a_producer() {
     for outage in [100, 2_500, 10_000].map(Duration::from_secs) {
-        let duration = measure_view_after_outage(outage, true, 1, |it| matches!(it, Message::Proposal(_)));
+        let duration = measure_view_after_outage(outage, true, |it| matches!(it, Message::Proposal(_)));
         assert!((SECOND / 2..SECOND).contains(&duration), "{duration:?} after {outage:?}");
     }
 }
