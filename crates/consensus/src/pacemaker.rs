@@ -28,6 +28,8 @@ const ROTATION_STEP: usize = RECIPIENT_COUNT / 2;
 #[derive(Default)]
 pub(crate) struct Pacemaker {
     start_time: Duration,
+    /// The total duration of the epoch's earlier views.
+    epoch_age: Duration,
     /// The view's start or its last commit.
     progress_time: Duration,
     /// The epoch's earlier views that ended after this validator's no-commit timeout. The others do not show that the
@@ -54,13 +56,13 @@ impl Pacemaker {
 
     /// The state for `view`. `context` still has the view that ends.
     pub fn create_successor(&self, context: &Context, view: View) -> Self {
-        let has_expired = self.has_timed_out && self.forced_cause.is_none();
-        let expired_view_count = if view.epoch == context.view.epoch {
-            self.expired_view_count + u32::from(has_expired)
-        } else {
-            0
-        };
-        Self { expired_view_count, ..Self::new(context.now, context.index) }
+        let mut successor = Self::new(context.now, context.index);
+        if view.epoch == context.view.epoch {
+            let has_expired = self.has_timed_out && self.forced_cause.is_none();
+            successor.expired_view_count = self.expired_view_count + u32::from(has_expired);
+            successor.epoch_age = self.epoch_age + (context.now - self.start_time);
+        }
+        successor
     }
 
     /// The leader is in this view, even if its proposal gets no vote.
@@ -82,9 +84,11 @@ impl Pacemaker {
         (self.progress_time, self.has_proposal) = (now, true);
     }
 
-    /// Whether the view has lasted as long as the other producers require.
+    /// Whether the view has lasted as long as the other producers require. Their probes also postpone the no-commit timeout,
+    /// so without a limit nobody could replace a failed leader. The limit grows with `epoch_age`, so it covers any delay.
     pub fn may_end_view(&self, context: &Context, producer: ProducerId) -> bool {
-        self.start_time + context.timing.find_min_view_duration(producer) <= context.now
+        let limit = context.timing.get_min_no_commit_timeout() + self.epoch_age;
+        self.start_time + context.timing.find_min_view_duration(producer).min(limit) <= context.now
     }
 
     pub fn force_timeout(&mut self, cause: TimeoutCause) {

@@ -29,6 +29,9 @@ const REPORT_LIFETIME_FACTOR: u32 = 4;
 const SUPERSEDED_REPORT_LIFETIME: Duration = Duration::from_secs(5);
 /// A producer repeats its `TransferNotice` once per `RETRANSMISSION_INTERVAL` while the transfer runs.
 const TRANSFER_NOTICE_LIFETIME: Duration = Duration::from_secs(5);
+/// A `TransferNotice` counts up to this much, plus the time since its producer's first. So each epoch can last
+/// `e` times as long as the one before, while an honest producer's timeout only doubles.
+const INITIAL_TRANSFER_TIMEOUT_LIMIT: Duration = Duration::from_secs(60);
 
 /// A producer repeats its `Probe::min_view_duration_ms` once per `RETRANSMISSION_INTERVAL` until one of its batches commits.
 const MIN_VIEW_DURATION_LIFETIME: Duration = Duration::from_secs(5);
@@ -65,6 +68,7 @@ pub(crate) struct Timing {
     /// The same for each producer, with `SUPERSEDED_REPORT_LIFETIME`.
     recent_reports: BTreeMap<ProducerId, (Duration, Duration)>,
     transfers: BTreeMap<ProducerId, Transfer>,
+    first_notice_times: BTreeMap<ProducerId, Duration>,
     /// Each producer's latest `Probe::min_view_duration_ms` above 0, and when it expires.
     min_view_durations: BTreeMap<ProducerId, (Duration, Duration)>,
 }
@@ -77,6 +81,7 @@ impl Timing {
             report: None,
             recent_reports: BTreeMap::new(),
             transfers: BTreeMap::new(),
+            first_notice_times: BTreeMap::new(),
             min_view_durations: BTreeMap::new(),
         }
     }
@@ -99,6 +104,8 @@ impl Timing {
         timeout: Duration,
         epoch_length: u32,
     ) {
+        let first_notice_time = *self.first_notice_times.entry(producer).or_insert(now);
+        let timeout = timeout.min(INITIAL_TRANSFER_TIMEOUT_LIMIT + (now - first_notice_time));
         let (block_interval, end_time) = (timeout / epoch_length, now + TRANSFER_NOTICE_LIFETIME);
         self.transfers.insert(producer, Transfer { timeout, block_interval, end_time });
     }

@@ -22,6 +22,8 @@ struct Attack {
     /// Between validators.
     link_delay: Duration,
     min_view_duration_ms: u32,
+    /// `None` stands for the block interval.
+    base_timeout_us: Option<u32>,
     sends_certificates: bool,
 }
 
@@ -29,6 +31,7 @@ const DEFAULT_ATTACK: Attack = Attack {
     probe_interval: Duration::from_millis(50),
     link_delay: Duration::from_millis(50),
     min_view_duration_ms: 0,
+    base_timeout_us: None,
     sends_certificates: true,
 };
 
@@ -66,7 +69,9 @@ fn check_hostile_producer(mut cluster: Cluster, attack: Attack) {
     });
     let probe = Message::Probe(Probe {
         probe_id: INJECTED_PROBE_ID,
-        base_timeout_us: cluster.get_config().tuning.block_interval.as_micros() as u32,
+        base_timeout_us: attack
+            .base_timeout_us
+            .unwrap_or(cluster.get_config().tuning.block_interval.as_micros() as u32),
         min_view_duration_ms: attack.min_view_duration_ms,
         view: View::default(),
         sync_info: SyncInfo::create_genesis(&committee),
@@ -124,19 +129,50 @@ fn writer_that_requires_endless_views_does_not_stop_commits() {
     });
 }
 
-/// A known issue: validators take a producer's `TransferNotice` without a bound.
+/// The base timeout of 71 minutes also postpones the validators' own timeouts.
 #[test]
-#[should_panic(expected = "no receipt in 30 s")]
-fn writer_that_announces_an_endless_transfer_does_not_stop_commits() {
+fn writer_that_requires_endless_views_and_timeouts_does_not_stop_commits() {
+    check_seeds(4, |seed| {
+        let mut cluster = start_two_producers(seed, 7);
+        cluster.crash_validator(get_leader(&cluster).to_usize(), DiskFault::Keep);
+        let (min_view_duration_ms, base_timeout_us) = (u32::MAX, Some(u32::MAX));
+        let attack =
+            Attack { min_view_duration_ms, base_timeout_us, sends_certificates: false, ..DEFAULT_ATTACK };
+        check_hostile_producer(cluster, attack);
+    });
+}
+
+/// The other producer's receipts in each period of 30 s, from 5 s after the first notice of 49 days on.
+fn count_receipts_beside_endless_transfer(period_count: usize) -> Vec<usize> {
     let mut cluster = start_two_producers(1, 4);
     let recipients: Vec<Peer> = cluster.get_committee().list_validators().map(Peer::from).collect();
     let endpoint = cluster.get_producer_endpoint(HOSTILE_INDEX);
-    let [first_count, last_count] = [5, 30].map(|duration_s| {
+    cluster.set_filter(|sender, _, message| {
+        sender != ProducerId(HOSTILE_INDEX as _).into()
+            || matches!(message, Message::TransferNotice { timeout_ms: u32::MAX })
+    });
+    let mut count_receipts = |duration_s| {
+        let first_count = cluster.get_receipts().len();
         for _ in 0..duration_s {
             cluster.send_message(endpoint, &recipients, Message::TransferNotice { timeout_ms: u32::MAX });
             cluster.run_for(SECOND);
         }
-        cluster.get_receipts().len()
-    });
-    assert!(last_count > first_count, "no receipt in 30 s");
+        cluster.get_receipts().len() - first_count
+    };
+    count_receipts(5);
+    (0..period_count).map(|_| count_receipts(30)).collect()
+}
+
+#[test]
+fn writer_that_announces_an_endless_transfer_does_not_stop_commits() {
+    let receipt_counts = count_receipts_beside_endless_transfer(10);
+    assert!(!receipt_counts.contains(&0), "no receipt in 30 s: {receipt_counts:?}");
+}
+
+/// A known issue: the limit of a `TransferNotice` grows for as long as its producer repeats it.
+#[test]
+#[should_panic(expected = "no receipt in 30 s")]
+fn writer_that_announces_an_endless_transfer_for_hours_does_not_slow_commits_further() {
+    let receipt_counts = count_receipts_beside_endless_transfer(240);
+    assert!(!receipt_counts.contains(&0), "no receipt in 30 s: {receipt_counts:?}");
 }
