@@ -15,4 +15,5 @@ The first version of the simulator's test passed without the fix. It waited for 
 
 A model tester wrote 7.5 MB through a forwarder on a 4 Mbit/s uplink. That took 17 s within one view, and 25 s when the epoch ended meanwhile; the next small write then took 6 s.
 A change of leader discarded the batches queued for the former leader, but not those for its forwarder, so both copies shared the uplink. They are now discarded too, unless the new leader
-was the standby: it may be the forwarder, and needs what is queued. The test is `batches_queued_for_a_forwarder_are_discarded_when_the_leader_changes`.
+was the standby: it may be the forwarder, and needs what is queued. In one rerun the large write still took 25 s, since its upload starts again, and the next write took under 0.1 s.
+The test is `batches_queued_for_a_forwarder_are_discarded_when_the_leader_changes`.
