@@ -50,3 +50,22 @@ Only the last was built. The probe of `/readyz` before the first read from anoth
 
 Costs: one more header and one more read lock per read. A discarded response costs a backoff of 25 to 50 ms at first. A client cannot tell a lagging gateway from a new network
 at the same URL, so its reads wait until that has the old height, or time out. A balancer that keeps a connection on one gateway gives the retry the same gateway, so the read waits for it.
+
+## Heights belong to an instance
+
+A model tester found that both of those last costs are bugs in plain use, and that both have a fix. **The invariant above now holds per network instance.**
+
+| Option for [a new network at the URL](bugs/client-cannot-read-new-network.md) | Result |
+|---|---|
+| Compare `network_id` from `/readyz` after a discarded response | A restored copy has the same id. A client that has only written has never seen one. |
+| Learn the instance id, send it, and fail with 421 | It is prompt and clear, but breaks an app that outlived its network with 0.5.0. The option `instance_id` already gives it. |
+| Clear the heights when the id changes | A buffered event or a late receipt of the old network would raise them again, for good. |
+| **Every response names its instance, and each height is stored under the instance of its response** | Nothing is cleared, so the order of responses does not matter. |
+
+The id suits this: it stays across `down` and `up`, where heights stay comparable. A new network has another even with the same seed and inode, since its genesis has a random nonce.
+
+What remains, as in 0.5.0: an open `follow_records` resumes at its position in the new log, which is right for a moved network and skips the first records of a new one.
+The first write to a new network still carries the old `seen_height`. A restore that `up` cannot tell from the original keeps its id, and reads wait for the old height.
+
+For [a pinned connection](bugs/reads-stay-on-pinned-connection.md), replacing the connections after each discarded response was rejected: a healthy round-robin balancer causes those for up to 1% of reads,
+and a client that only reads discards nothing. They are replaced with the probe of a stalled gateway instead, at most every 5 s.

@@ -1,4 +1,6 @@
-"""The progress that errors, short streams and cross-origin responses state."""
+"""The progress that responses state, and the reads that an SDK accepts for it."""
+
+from urllib.parse import urlsplit
 
 import wildgate
 from harness.conditions import require_setup, wait_until
@@ -6,7 +8,7 @@ from harness.connections import open_connection
 from harness.records import BET
 
 ORIGIN = "http://localhost:5173"
-PROGRESS_HEADERS = ["wildgate-start-height", "wildgate-height", "wildgate-stalled"]
+PROGRESS_HEADERS = ["wildgate-instance", "wildgate-start-height", "wildgate-height", "wildgate-stalled"]
 
 
 def read_missing_position(url, route, position, headers=None):
@@ -50,3 +52,25 @@ def test_new_filtered_stream_states_its_position_long_before_an_eighth_of_the_wi
             assert lines[-1], "the stream has ended"
             assert lines.count(": keep-alive\n") < 3, f"the stream has stated no progress: {lines}"
     assert lines[-2] == ": next_position 2\n"
+
+
+def test_client_reads_from_a_new_network_at_its_url(start_network, create_network):
+    old_network = start_network("")
+    client = wildgate.Client(url := old_network.get_url(), timeout_s=30)
+    old_height = max(client.submit_records([BET])["height"] for _ in range(100))
+    old_network.stop_nodes()
+    new_network = create_network("new")
+    new_network.start_nodes("--validators", 4, "--port", urlsplit(url).port)
+    assert list(client.read_records()) == []
+    headers = read_missing_position(url, "draws", 99)
+    assert headers["Wildgate-Instance"] == new_network.descriptor["instance_id"]
+    assert int(headers["Wildgate-Height"]) < old_height
+
+
+def test_client_gets_the_old_reads_of_a_trusted_validator(start_network):
+    network = start_network("trusted_validator = 0")
+    network.inject_fault("partition", validators=[0])
+    client = wildgate.Client(network.get_url(), timeout_s=30)
+    client.submit_records([BET])
+    client.submit_records([BET])
+    assert len(list(client.read_records())) < 2

@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::{Bytes, BytesMut};
 use futures::TryStreamExt;
 use memchr::memmem::rfind;
-use wildgate_api::{HEIGHT_HEADER, Problem, Receipt, STALLED_HEADER, START_HEIGHT_HEADER, Status};
+use wildgate_api::{HEIGHT_HEADER, Problem, Receipt, STALLED_HEADER, Status};
 use wildgate_http::ResponseBudget;
 use wildgate_server::ReadCursor;
 use wildgate_trace::is_app_request;
@@ -24,13 +24,13 @@ use crate::read_runtime::MAX_RESPONSE_BYTES;
 
 const FORWARDED_REQUEST_HEADERS: [&str; 4] =
     ["authorization", "content-type", "idempotency-key", "last-event-id"];
-const FORWARDED_RESPONSE_HEADERS: [HeaderName; 8] = [
+/// With `Wildgate-Start-Height`, an SDK would discard the old and false reads that this mode exists to show.
+const FORWARDED_RESPONSE_HEADERS: [HeaderName; 7] = [
     header::CACHE_CONTROL,
     header::CONTENT_LENGTH,
     header::CONTENT_TYPE,
     header::RETRY_AFTER,
     wildgate_http::PROXY_BUFFERING_HEADER,
-    HeaderName::from_static(START_HEIGHT_HEADER),
     HeaderName::from_static(HEIGHT_HEADER),
     HeaderName::from_static(STALLED_HEADER),
 ];

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
-use axum::http::{HeaderName, Method, Request, StatusCode, header};
+use axum::http::{HeaderName, HeaderValue, Method, Request, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::future::{BoxFuture, Either};
 use futures::{FutureExt, TryStreamExt};
@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use tower::{Layer, ServiceExt};
 use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 use wildgate_api::{HEIGHT_HEADER, PROBLEM_CONTENT_TYPE, Problem, STALLED_HEADER, START_HEIGHT_HEADER};
-use wildgate_node::HttpAccess;
+use wildgate_node::{HttpAccess, INSTANCE_HEADER};
 
 use crate::connection::{ConnectionAdmission, serve_connection};
 use crate::listener::{Placement, accept_connections};
@@ -72,10 +72,18 @@ async fn serve_routes<Answer: Future<Output = Response> + Send + 'static>(
         cors: build_cors_layer(),
         write_route,
     });
+    let instance_id = HeaderValue::try_from(&access.instance_id).map_err(io::Error::other)?;
     let serve_stream = move |stream, admission, placement: Placement| {
-        let server = server.clone();
+        let (server, instance_id) = (server.clone(), instance_id.clone());
         async move {
-            let answer = |request| server.dispatch_request(request, admission).inspect(count_response);
+            let finish_response = |mut response: Response| {
+                count_response(&response);
+                response
+                    .headers_mut()
+                    .insert(const { HeaderName::from_static(INSTANCE_HEADER) }, instance_id.clone());
+                response
+            };
+            let answer = |request| server.dispatch_request(request, admission).map(finish_response);
             serve_connection(stream, admission, plain_path, answer, || placement.should_move()).await
         }
     };
@@ -91,7 +99,8 @@ fn build_cors_layer() -> CorsLayer {
         .allow_credentials(true)
         .allow_private_network(true)
         .expose_headers(
-            ["retry-after", START_HEIGHT_HEADER, HEIGHT_HEADER, STALLED_HEADER].map(HeaderName::from_static),
+            ["retry-after", INSTANCE_HEADER, START_HEIGHT_HEADER, HEIGHT_HEADER, STALLED_HEADER]
+                .map(HeaderName::from_static),
         )
         .max_age(PREFLIGHT_MAX_AGE)
 }

@@ -106,7 +106,7 @@ pub struct ShareTenure {
     pub has_other_directory: bool,
 }
 
-/// Names the instance that a client expects. A server of another instance answers 421.
+/// Names the instance that a client expects. A server of another instance answers 421. Each response names its own.
 pub const INSTANCE_HEADER: &str = "wildgate-instance";
 
 /// Who may use a node's HTTP port.

@@ -7,14 +7,14 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use reqwest::{Method, RequestBuilder, Response, StatusCode, header};
 use serde::de::{DeserializeOwned, IgnoredAny};
-use wildgate_api::{HEIGHT_HEADER, Problem, STALLED_HEADER, START_HEIGHT_HEADER, Status};
+use wildgate_api::{HEIGHT_HEADER, Problem, Receipt, STALLED_HEADER, START_HEIGHT_HEADER, Status};
 use wildgate_node::INSTANCE_HEADER;
 use wildgate_node::build_http_client;
 use wildgate_trace::{INTERNAL_USER_AGENT, SDK_USER_AGENT};
 use wildgate_types::Height;
 
 use crate::Error;
-use crate::gateways::{GatewayPool, Server};
+use crate::gateways::{GatewayPool, Server, Source};
 use crate::retry::{DEFAULT_RETRY_TIMEOUT, Deadline, retry_request};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -86,46 +86,77 @@ impl HttpEndpoint {
         request
     }
 
-    async fn fetch_height(&self, server: &Server) -> Result<(), Error> {
-        let fetch_status = |path| fetch_json::<Status>(self.build_request(server, Method::GET, path));
+    async fn fetch_height(&self, server: &Server) -> Result<Source, Error> {
+        let send_probe = |path| send_request(self.build_request(server, Method::GET, path));
         // Unlike `/v1/status`, no request fault selects this route.
-        let status = match fetch_status("/readyz").await {
+        let response = match send_probe("/readyz").await {
             // A gateway that is not ready may still answer reads.
-            Err(error) if error.get_status() == Some(503) => fetch_status("/v1/status").await,
+            Err(error) if error.get_status() == Some(503) => send_probe("/v1/status").await,
             result => result,
-        };
-        server.raise_height(status?.committed_height);
-        Ok(())
+        }?;
+        let source = self.pool.identify_source(server, &response);
+        self.pool.raise_height(&source, read_json::<Status>(response).await?.committed_height);
+        Ok(source)
     }
 
     /// One attempt. It fails if the response, an error too, may lack a height that the client has learned.
-    pub async fn send_read(&self, server: &Server, path: &str) -> Result<Response, Error> {
-        let min_height = self.pool.get_max_height();
-        if server.get_height() < min_height {
-            self.fetch_height(server).await?;
+    pub async fn send_read(&self, server: &Server, path: &str) -> Result<(Source, Response), Error> {
+        let pool = &self.pool;
+        let (known_heights, source) = (pool.copy_heights(), pool.predict_source(server));
+        if pool.get_height(&source) < known_heights.get_max_height(&source.instance_id) {
+            let source = self.fetch_height(server).await?;
+            check_height(
+                server,
+                pool.get_height(&source),
+                known_heights.get_max_height(&source.instance_id),
+            )?;
         }
-        check_height(server, server.get_height(), min_height)?;
         let response = self.build_request(server, Method::GET, path).send().await?;
-        let headers = response.headers();
+        let (source, headers) = (pool.identify_source(server, &response), response.headers());
+        let min_height = known_heights.get_max_height(&source.instance_id);
         let parse_height = |name| headers.get(name)?.to_str().ok()?.parse().ok().map(Height);
-        // Behind a load balancer, each response can come from another gateway.
-        check_height(server, parse_height(START_HEIGHT_HEADER).unwrap_or(min_height), min_height)?;
-        server.raise_height(parse_height(HEIGHT_HEADER).unwrap_or_default());
+        pool.raise_height(&source, parse_height(HEIGHT_HEADER).unwrap_or_default());
         // Unless another gateway is ahead, the whole network may be stalled, and reads continue.
-        if headers.contains_key(STALLED_HEADER) && self.pool.claim_probe() {
-            for other in self.pool.servers.iter().filter(|other| other.index != server.index) {
+        if headers.contains_key(STALLED_HEADER) && pool.claim_probe() {
+            // A load balancer can give a new connection another gateway.
+            self.replace_connections()?;
+            for other in pool.servers.iter().filter(|other| other.index != server.index) {
                 let _ = tokio::time::timeout(PROBE_TIMEOUT, self.fetch_height(other)).await;
-                check_height(server, server.get_height(), other.get_height())?;
+                let other_source = Source { server_index: other.index, ..source.clone() };
+                check_height(server, pool.get_height(&source), pool.get_height(&other_source))?;
             }
         }
-        check_status(response).await
+        // Behind a load balancer, each response can come from another gateway.
+        check_height(server, parse_height(START_HEIGHT_HEADER).unwrap_or(min_height), min_height)?;
+        Ok((source, check_status(response).await?))
+    }
+
+    /// One attempt. The receipt's height, also that of an error, limits later reads.
+    pub async fn send_write(
+        &self,
+        server: &Server,
+        request: RequestBuilder,
+        check_receipt: impl FnOnce(Receipt) -> Result<Receipt, Error>,
+    ) -> Result<Receipt, Error> {
+        let response = request.send().await?;
+        let source = self.pool.identify_source(server, &response);
+        let response = check_status(response).await.inspect_err(|error| {
+            if let Error::Problem(problem) = error
+                && let Some(receipt) = &problem.receipt
+            {
+                self.pool.raise_height(&source, receipt.height);
+            }
+        })?;
+        let receipt = check_receipt(read_json(response).await?)?;
+        self.pool.record_height(&source, receipt.height);
+        Ok(receipt)
     }
 
     pub async fn get_status(&self, deadline: Deadline) -> Result<Status, Error> {
         retry_request(self, deadline, |server| async {
-            let status: Status =
-                serde_json::from_slice(&read_json_body(self.send_read(server, "/v1/status").await?).await?)?;
-            server.record_height(status.committed_height);
+            let (source, response) = self.send_read(server, "/v1/status").await?;
+            let status: Status = read_json(response).await?;
+            self.pool.record_height(&source, status.committed_height);
             Ok(status)
         })
         .await
@@ -133,7 +164,7 @@ impl HttpEndpoint {
 
     pub async fn get_bytes(&self, path: &str, deadline: Deadline) -> Result<Bytes, Error> {
         retry_request(self, deadline, |server| async {
-            read_json_body(self.send_read(server, path).await?).await
+            read_json_body(self.send_read(server, path).await?.1).await
         })
         .await
     }
@@ -211,5 +242,9 @@ fn parse_retry_after(text: &str) -> Option<u32> {
 }
 
 pub(crate) async fn fetch_json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, Error> {
-    Ok(serde_json::from_slice(&read_json_body(send_request(request).await?).await?)?)
+    read_json(send_request(request).await?).await
+}
+
+async fn read_json<T: DeserializeOwned>(response: Response) -> Result<T, Error> {
+    Ok(serde_json::from_slice(&read_json_body(response).await?)?)
 }

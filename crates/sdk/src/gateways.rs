@@ -1,9 +1,13 @@
 //! The servers that a client may use: which one is current, and the heights that each has shown.
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use reqwest::Response;
+use wildgate_node::INSTANCE_HEADER;
 use wildgate_types::Height;
 
 use crate::Error;
@@ -23,24 +27,28 @@ pub(crate) struct Server {
     /// For messages. See `remove_credentials`.
     pub url: String,
     pub request_url: String,
-    /// The highest height in its responses.
-    height: AtomicU64,
-    /// The highest of those that the app has been shown.
-    seen_height: AtomicU64,
 }
 
-impl Server {
-    pub fn get_height(&self) -> Height {
-        Height(self.height.load(Ordering::Relaxed))
+/// Where a response came from. Only the heights of one network instance are comparable.
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Source {
+    pub server_index: usize,
+    pub instance_id: Arc<str>,
+}
+
+/// The highest height of each source.
+#[derive(Clone, Default)]
+pub(crate) struct Heights(HashMap<Source, Height>);
+
+impl Heights {
+    fn raise_height(&mut self, source: &Source, height: Height) {
+        let previous = self.0.entry(source.clone()).or_default();
+        *previous = height.max(*previous);
     }
 
-    pub fn record_height(&self, height: Height) {
-        self.raise_height(height);
-        self.seen_height.fetch_max(height.0, Ordering::Relaxed);
-    }
-
-    pub fn raise_height(&self, height: Height) {
-        self.height.fetch_max(height.0, Ordering::Relaxed);
+    pub fn get_max_height(&self, instance_id: &str) -> Height {
+        let entries = self.0.iter().filter(|(source, _)| *source.instance_id == *instance_id);
+        entries.map(|(_, height)| *height).max().unwrap_or_default()
     }
 }
 
@@ -49,6 +57,12 @@ pub(crate) struct GatewayPool {
     pub servers: Vec<Server>,
     current_index: AtomicUsize,
     last_probe_time: Mutex<Option<Instant>>,
+    /// Of the latest response that has named one.
+    instance_id: Mutex<Arc<str>>,
+    /// Of all responses.
+    heights: Mutex<Heights>,
+    /// Those that the app has been shown.
+    seen_heights: Mutex<Heights>,
 }
 
 impl GatewayPool {
@@ -64,12 +78,17 @@ impl GatewayPool {
                     index: servers.len(),
                     url: remove_credentials(url),
                     request_url: url.to_owned(),
-                    height: 0.into(),
-                    seen_height: 0.into(),
                 });
             }
         }
-        Ok(Self { servers, current_index: 0.into(), last_probe_time: None.into() })
+        Ok(Self {
+            servers,
+            current_index: 0.into(),
+            last_probe_time: None.into(),
+            instance_id: Mutex::default(),
+            heights: Mutex::default(),
+            seen_heights: Mutex::default(),
+        })
     }
 
     pub fn get_current_index(&self) -> usize {
@@ -103,13 +122,39 @@ impl GatewayPool {
         is_due
     }
 
-    pub fn get_seen_height(&self) -> Height {
-        Height(
-            self.servers.iter().map(|server| server.seen_height.load(Ordering::Relaxed)).max().unwrap_or(0),
-        )
+    /// The source that the next response of `server` is expected to have.
+    pub fn predict_source(&self, server: &Server) -> Source {
+        Source { server_index: server.index, instance_id: self.instance_id.lock().clone() }
     }
 
-    pub fn get_max_height(&self) -> Height {
-        self.servers.iter().map(Server::get_height).max().unwrap_or_default()
+    pub fn identify_source(&self, server: &Server, response: &Response) -> Source {
+        let mut instance_id = self.instance_id.lock();
+        let header = response.headers().get(INSTANCE_HEADER).and_then(|value| value.to_str().ok());
+        if let Some(new_id) = header.filter(|id| **id != **instance_id) {
+            *instance_id = new_id.into();
+        }
+        Source { server_index: server.index, instance_id: instance_id.clone() }
+    }
+
+    pub fn get_height(&self, source: &Source) -> Height {
+        self.heights.lock().0.get(source).copied().unwrap_or_default()
+    }
+
+    pub fn copy_heights(&self) -> Heights {
+        self.heights.lock().clone()
+    }
+
+    pub fn record_height(&self, source: &Source, height: Height) {
+        self.raise_height(source, height);
+        self.seen_heights.lock().raise_height(source, height);
+    }
+
+    /// No later read from the instance of `source` is below `height`.
+    pub fn raise_height(&self, source: &Source, height: Height) {
+        self.heights.lock().raise_height(source, height);
+    }
+
+    pub fn get_seen_height(&self) -> Height {
+        self.seen_heights.lock().get_max_height(&self.instance_id.lock())
     }
 }

@@ -10,6 +10,7 @@ use wildgate_types::Position;
 use wildgate_types::limits::MAX_RECORD_BYTES;
 
 use crate::endpoint::HttpEndpoint;
+use crate::gateways::Source;
 use crate::retry::{FIRST_RETRY_DELAY, retry_request};
 use crate::{Error, SavedRecord};
 
@@ -21,8 +22,8 @@ pub struct RecordStream {
     next_position: Position,
     filter_query: Arc<str>,
     response: Option<Response>,
-    /// Of the server that sends `response`.
-    server_index: usize,
+    /// Of `response`.
+    source: Source,
     decoder: SseDecoder,
     chunk: Bytes,
 }
@@ -35,7 +36,7 @@ impl RecordStream {
             next_position: from,
             filter_query,
             response: None,
-            server_index: 0,
+            source: Source::default(),
             decoder,
             chunk: Bytes::new(),
         }
@@ -67,7 +68,7 @@ impl RecordStream {
                 return Err(Error::StreamGap { actual: record.position, expected: self.next_position });
             }
             self.next_position = record.position.get_next();
-            self.endpoint.pool.servers[self.server_index].record_height(record.height);
+            self.endpoint.pool.record_height(&self.source, record.height);
             return Ok(Some(record));
         }
         // A filtered stream sends an id without data for the records that it has passed.
@@ -83,19 +84,18 @@ impl RecordStream {
                 &self.endpoint,
                 format!("/v1/records/stream?from={}{}", self.next_position, self.filter_query),
             );
-            let (response, server_index) =
-                retry_request(endpoint, endpoint.create_deadline(), |server| async {
-                    Ok((endpoint.send_read(server, &path).await?, server.index))
-                })
-                .await?;
-            (self.response, self.server_index) = (Some(response), server_index);
+            let (source, response) = retry_request(endpoint, endpoint.create_deadline(), |server| {
+                endpoint.send_read(server, &path)
+            })
+            .await?;
+            (self.response, self.source) = (Some(response), source);
             return Ok(());
         };
         if let Ok(Some(chunk)) = response.chunk().await {
             self.chunk = chunk;
         } else {
             self.response = None;
-            self.endpoint.pool.leave_server(self.server_index);
+            self.endpoint.pool.leave_server(self.source.server_index);
             self.decoder.clear();
             // A server that ends every stream at once must not cause a busy loop.
             tokio::time::sleep(FIRST_RETRY_DELAY).await;

@@ -16,7 +16,6 @@ use wildgate_types::limits::{MAX_IDEMPOTENCY_KEY_BYTES, MAX_REQUEST_BYTES};
 use wildgate_types::{Digest, Height, Position, Round, hash_parts};
 
 use crate::client::RecordPage;
-use crate::endpoint::fetch_json;
 use crate::gateways::Server;
 use crate::retry::{Deadline, FIRST_RETRY_DELAY, retry_request};
 use crate::{Client, Error, Record, build_request_body};
@@ -448,20 +447,15 @@ impl Client {
             let age_ms = call.deadline.get_elapsed().as_millis();
             request = request.header("wildgate-call", format!("age_ms={age_ms}, seen_height={seen_height}"));
         }
-        let result =
-            fetch_json(request.header(header::CONTENT_TYPE, "application/json").body(write.body.clone()))
-                .await
-                .and_then(|receipt| check_receipt(receipt, write.record_count));
+        let request = request.header(header::CONTENT_TYPE, "application/json").body(write.body.clone());
+        let result = self
+            .endpoint
+            .send_write(server, request, |receipt| check_receipt(receipt, write.record_count))
+            .await;
         if !result.as_ref().is_err_and(Error::is_outcome_unknown) {
             std::mem::forget(guard);
         }
-        if let Err(Error::Problem(problem)) = &result
-            && let Some(receipt) = &problem.receipt
-        {
-            server.raise_height(receipt.height);
-        }
-        if let Ok(receipt) = &result {
-            server.record_height(receipt.height);
+        if result.is_ok() {
             self.unresolved_rounds.lock().remove(key);
         } else if result.as_ref().is_err_and(Error::is_body_invalid) {
             let (body_hash, mut rounds) = (hash_parts(&[&write.body]), self.unresolved_rounds.lock());

@@ -2,7 +2,7 @@ using System.Text;
 
 namespace Wildgate;
 
-/// <summary>The connections to one server, which are replaced together after a timeout. Thread-safe.</summary>
+/// <summary>The connections to one server, which are replaced together. Thread-safe.</summary>
 internal sealed class ConnectionPool : IDisposable
 {
     private readonly Lock stateLock = new();
@@ -19,12 +19,12 @@ internal sealed class ConnectionPool : IDisposable
         }
     }
 
-    /// <summary>After a timeout the idle connections may be dead too. They are closed once their generation has no request.</summary>
-    public void ReleaseGeneration(Generation generation, bool isTimeout)
+    /// <summary>With <paramref name="isReplaced"/>, the generation's connections are closed once it has no request.</summary>
+    public void ReleaseGeneration(Generation generation, bool isReplaced)
     {
         lock (stateLock)
         {
-            if (isTimeout && generation == current && !isDisposed)
+            if (isReplaced && generation == current && !isDisposed)
             {
                 current = new();
             }

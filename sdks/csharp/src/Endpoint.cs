@@ -48,6 +48,8 @@ internal sealed class Endpoint : IDisposable
 
     public void Dispose() => connectionPool.Dispose();
 
+    public void ReplaceConnections() => connectionPool.ReleaseGeneration(connectionPool.AcquireGeneration(), isReplaced: true);
+
     public Task<T> RequestJsonAsync<T>(Request request, TimeSpan timeout, CancellationToken cancellationToken) =>
         SendRequestAsync(request, timeout, async (response, attemptToken) =>
         {
@@ -100,7 +102,8 @@ internal sealed class Endpoint : IDisposable
         }
         finally
         {
-            connectionPool.ReleaseGeneration(generation, isTimeout);
+            // After a timeout the idle connections may be dead too.
+            connectionPool.ReleaseGeneration(generation, isReplaced: isTimeout);
         }
     }
 

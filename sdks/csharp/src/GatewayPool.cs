@@ -3,6 +3,9 @@ using System.Net.Http.Headers;
 
 namespace Wildgate;
 
+/// <summary>Where a response came from. Only the heights of one network instance are comparable.</summary>
+internal readonly record struct Source(Endpoint Endpoint, string InstanceId);
+
 /// <summary>Sends requests to one of a network's gateways until it fails. Thread-safe.</summary>
 internal sealed class GatewayPool(IReadOnlyList<Endpoint> endpoints) : IDisposable
 {
@@ -10,14 +13,16 @@ internal sealed class GatewayPool(IReadOnlyList<Endpoint> endpoints) : IDisposab
     private static readonly TimeSpan ProbeInterval = TimeSpan.FromSeconds(5);
     private static readonly TimeSpan ProbeTimeout = TimeSpan.FromSeconds(1);
 
-    // The highest height in each gateway's responses.
-    private readonly ConcurrentDictionary<Endpoint, long> heights = new(endpoints.Select(endpoint => KeyValuePair.Create(endpoint, 0L)));
-    private readonly Lock seenHeightLock = new();
+    // The highest height in each source's responses.
+    private readonly ConcurrentDictionary<Source, long> heights = new();
+    // The highest of those that the app has been shown.
+    private readonly ConcurrentDictionary<Source, long> seenHeights = new();
+    // Of the latest response that has named one.
+    private volatile string instanceId = "";
     private volatile int currentIndex;
     private volatile Deadline nextProbe = new(TimeSpan.Zero);
 
-    /// <summary>The highest height that the app has been shown.</summary>
-    public long SeenHeight { get; private set; }
+    public long SeenHeight => GetMaxHeight(seenHeights, instanceId);
 
     public void Dispose()
     {
@@ -27,17 +32,27 @@ internal sealed class GatewayPool(IReadOnlyList<Endpoint> endpoints) : IDisposab
         }
     }
 
-    public void RecordHeight(Endpoint endpoint, long height)
+    private Source IdentifySource(Endpoint endpoint, HttpResponseHeaders headers) =>
+        new(endpoint, headers.TryGetValues("Wildgate-Instance", out var values) ? instanceId = values.First() : instanceId);
+
+    /// <summary>Returns <paramref name="request"/> with a callback that gets the source of its response.</summary>
+    public Request ObserveSource(Endpoint endpoint, Request request, Action<Source> onSource) => request with
     {
-        RaiseHeight(endpoint, height);
-        lock (seenHeightLock)
+        CheckResponseAsync = headers =>
         {
-            SeenHeight = Math.Max(SeenHeight, height);
-        }
+            onSource(IdentifySource(endpoint, headers));
+            return Task.CompletedTask;
+        },
+    };
+
+    public void RecordHeight(Source source, long height)
+    {
+        RaiseHeight(source, height);
+        RaiseHeight(seenHeights, source, height);
     }
 
-    /// <summary>No later read is below <paramref name="height"/>.</summary>
-    public void RaiseHeight(Endpoint endpoint, long height) => heights.AddOrUpdate(endpoint, height, (_, previous) => Math.Max(previous, height));
+    /// <summary>No later read from the instance of <paramref name="source"/> is below <paramref name="height"/>.</summary>
+    public void RaiseHeight(Source source, long height) => RaiseHeight(heights, source, height);
 
     /// <summary>For a stream of <paramref name="endpoint"/> that has ended.</summary>
     public void LeaveGateway(Endpoint endpoint)
@@ -81,51 +96,61 @@ internal sealed class GatewayPool(IReadOnlyList<Endpoint> endpoints) : IDisposab
             SendToEachAsync, deadline, $"{method} {endpoints[currentIndex].Url}{path}", cancellationToken, () => errors.Any(Retry.IsAttemptTimeout));
     }
 
-    public Task<(Endpoint, HttpResponseMessage)> OpenStreamAsync(string path, Deadline deadline, CancellationToken cancellationToken) =>
+    public Task<(Source Source, HttpResponseMessage Result)> OpenStreamAsync(string path, Deadline deadline, CancellationToken cancellationToken) =>
         RepeatReadAsync(
-            async (endpoint, request, timeout) => (endpoint, await endpoint.OpenStreamAsync(request, timeout, cancellationToken).ConfigureAwait(false)),
-            deadline, new(HttpMethod.Get, path), cancellationToken);
+            (endpoint, request, timeout) => endpoint.OpenStreamAsync(request, timeout, cancellationToken), deadline, new(HttpMethod.Get, path), cancellationToken);
 
     public Task<T> GetJsonAsync<T>(string path, Deadline deadline, CancellationToken cancellationToken) => GetJsonAsync<T>(path, null, deadline, cancellationToken);
 
-    public Task<T> GetJsonAsync<T>(string path, string? operation, Deadline deadline, CancellationToken cancellationToken)
+    public async Task<T> GetJsonAsync<T>(string path, string? operation, Deadline deadline, CancellationToken cancellationToken)
     {
         Request request = new(HttpMethod.Get, path, Headers: [("Wildgate-Operation", Endpoint.CheckHeaderValue("Operation", operation))]);
-        return RepeatReadAsync(async (endpoint, checkedRequest, timeout) =>
+        var (source, body) = await RepeatReadAsync(
+            (endpoint, checkedRequest, timeout) => endpoint.RequestJsonAsync<T>(checkedRequest, timeout, cancellationToken),
+            deadline, request, cancellationToken).ConfigureAwait(false);
+        if (body is NetworkStatus status)
         {
-            var body = await endpoint.RequestJsonAsync<T>(checkedRequest, timeout, cancellationToken).ConfigureAwait(false);
-            if (body is NetworkStatus status)
-            {
-                RecordHeight(endpoint, status.CommittedHeight);
-            }
-            return body;
-        }, deadline, request, cancellationToken);
+            RecordHeight(source, status.CommittedHeight);
+        }
+        return body;
     }
+
+    private static void RaiseHeight(ConcurrentDictionary<Source, long> heights, Source source, long height) =>
+        heights.AddOrUpdate(source, height, (_, previous) => Math.Max(previous, height));
+
+    private static long GetMaxHeight(IEnumerable<KeyValuePair<Source, long>> heights, string instanceId) =>
+        heights.Where(entry => entry.Key.InstanceId == instanceId).Select(entry => entry.Value).DefaultIfEmpty().Max();
 
     /// <summary>Another server may have taken a gateway's address, so such a refusal is final only if all gateways answer so.</summary>
     private static bool IsAccessRefused(Exception error) => error is ApiException { Status: 401 or 403 or 421 };
 
     /// <summary>An attempt fails if its response, an error too, may lack a height that the client has learned.</summary>
-    private Task<T> RepeatReadAsync<T>(
+    private Task<(Source Source, T Result)> RepeatReadAsync<T>(
         Func<Endpoint, Request, TimeSpan, Task<T>> sendAttempt, Deadline deadline, Request request, CancellationToken cancellationToken) =>
         RepeatRequestAsync(async (endpoint, timeout) =>
         {
-            var minHeight = endpoints.Max(other => heights[other]);
-            if (heights[endpoint] < minHeight)
+            var (knownHeights, source) = (heights.ToArray(), new Source(endpoint, instanceId));
+            if (heights.GetValueOrDefault(source) < GetMaxHeight(knownHeights, source.InstanceId))
             {
-                await FetchHeightAsync(endpoint, timeout, cancellationToken).ConfigureAwait(false);
+                source = await FetchHeightAsync(endpoint, timeout, cancellationToken).ConfigureAwait(false);
+                CheckHeight(endpoint, heights[source], GetMaxHeight(knownHeights, source.InstanceId));
             }
-            CheckHeight(endpoint, heights[endpoint], minHeight);
 
-            Task CheckProgressAsync(HttpResponseHeaders headers)
+            async Task CheckProgressAsync(HttpResponseHeaders headers)
             {
+                source = IdentifySource(endpoint, headers);
+                var minHeight = GetMaxHeight(knownHeights, source.InstanceId);
+                RaiseHeight(source, ParseHeight(headers, "Wildgate-Height") ?? 0);
+                if (headers.Contains("Wildgate-Stalled"))
+                {
+                    await CheckStalledGatewayAsync(source, cancellationToken).ConfigureAwait(false);
+                }
                 // Behind a load balancer, each response can come from another gateway.
                 CheckHeight(endpoint, ParseHeight(headers, "Wildgate-Start-Height") ?? minHeight, minHeight);
-                RaiseHeight(endpoint, ParseHeight(headers, "Wildgate-Height") ?? 0);
-                return headers.Contains("Wildgate-Stalled") ? CheckStalledGatewayAsync(endpoint, cancellationToken) : Task.CompletedTask;
             }
 
-            return await sendAttempt(endpoint, request with { CheckResponseAsync = CheckProgressAsync }, timeout).ConfigureAwait(false);
+            var result = await sendAttempt(endpoint, request with { CheckResponseAsync = CheckProgressAsync }, timeout).ConfigureAwait(false);
+            return (source, result);
         }, deadline, HttpMethod.Get, request.Path, cancellationToken);
 
     private static long? ParseHeight(HttpResponseHeaders headers, string name) =>
@@ -139,35 +164,44 @@ internal sealed class GatewayPool(IReadOnlyList<Endpoint> endpoints) : IDisposab
         }
     }
 
-    private async Task FetchHeightAsync(Endpoint endpoint, TimeSpan timeout, CancellationToken cancellationToken)
+    private async Task<Source> FetchHeightAsync(Endpoint endpoint, TimeSpan timeout, CancellationToken cancellationToken)
     {
-        Task<NetworkStatus> FetchStatusAsync(string path) => endpoint.RequestJsonAsync<NetworkStatus>(new(HttpMethod.Get, path), timeout, cancellationToken);
+        async Task<Source> FetchStatusAsync(string path)
+        {
+            Source source = default;
+            var request = ObserveSource(endpoint, new(HttpMethod.Get, path), value => source = value);
+            var status = await endpoint.RequestJsonAsync<NetworkStatus>(request, timeout, cancellationToken).ConfigureAwait(false);
+            RaiseHeight(source, status.CommittedHeight);
+            return source;
+        }
 
         try
         {
             // Unlike `/v1/status`, no request fault selects this route.
-            RaiseHeight(endpoint, (await FetchStatusAsync("/readyz").ConfigureAwait(false)).CommittedHeight);
+            return await FetchStatusAsync("/readyz").ConfigureAwait(false);
         }
         // A gateway that is not ready may still answer reads.
         catch (ApiException error) when (error.Status == 503)
         {
-            RaiseHeight(endpoint, (await FetchStatusAsync("/v1/status").ConfigureAwait(false)).CommittedHeight);
+            return await FetchStatusAsync("/v1/status").ConfigureAwait(false);
         }
     }
 
     /// <summary>Fails if another gateway is ahead. Otherwise the whole network may be stalled, and reads continue.</summary>
-    private async Task CheckStalledGatewayAsync(Endpoint stalled, CancellationToken cancellationToken)
+    private async Task CheckStalledGatewayAsync(Source stalled, CancellationToken cancellationToken)
     {
         if (!nextProbe.HasPassed)
         {
             return;
         }
         nextProbe = new(ProbeInterval);
-        foreach (var endpoint in endpoints.Where(endpoint => endpoint != stalled))
+        // A load balancer can give a new connection another gateway.
+        stalled.Endpoint.ReplaceConnections();
+        foreach (var endpoint in endpoints.Where(endpoint => endpoint != stalled.Endpoint))
         {
-            await FetchHeightAsync(endpoint, ProbeTimeout, cancellationToken).ConfigureAwait(ConfigureAwaitOptions.SuppressThrowing);
+            await ((Task)FetchHeightAsync(endpoint, ProbeTimeout, cancellationToken)).ConfigureAwait(ConfigureAwaitOptions.SuppressThrowing);
             cancellationToken.ThrowIfCancellationRequested();
-            CheckHeight(stalled, heights[stalled], heights[endpoint]);
+            CheckHeight(stalled.Endpoint, heights[stalled], heights.GetValueOrDefault(stalled with { Endpoint = endpoint }));
         }
     }
 }

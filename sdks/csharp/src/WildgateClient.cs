@@ -83,7 +83,7 @@ public sealed class WildgateClient : IDisposable
                 gateways.RecordHeight(source, record.Height);
                 yield return record;
             }
-            gateways.LeaveGateway(source);
+            gateways.LeaveGateway(source.Endpoint);
             await Task.Delay(Retry.FirstDelay, cancellationToken).ConfigureAwait(false);
         }
     }

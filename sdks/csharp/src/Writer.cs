@@ -173,6 +173,8 @@ internal sealed partial class Writer(GatewayPool gateways, TimeSpan timeout)
             var firstTimestamp = call.ConfirmedCallTimestamp ?? (unresolvedTimestamps.TryGetValue(key, out var timestamp) ? timestamp : null);
             var retryAge = firstTimestamp is null ? null : $"{(long)Stopwatch.GetElapsedTime(firstTimestamp.Value).TotalMilliseconds}";
             Request request = new(HttpMethod.Post, isResend ? "/v1/records?allow_late=true" : "/v1/records", body, call.BuildHeaders(retryAge));
+            Source source = default;
+            request = gateways.ObserveSource(endpoint, request, value => source = value);
             try
             {
                 var receipt = await endpoint.RequestJsonAsync<Receipt>(request, attemptTimeout, cancellationToken).ConfigureAwait(false);
@@ -181,7 +183,7 @@ internal sealed partial class Writer(GatewayPool gateways, TimeSpan timeout)
                     throw new WildgateException($"the response is {receipt}; expected a receipt with RecordCount = {records.Count}");
                 }
                 ResolveKey(key);
-                gateways.RecordHeight(endpoint, receipt.Height);
+                gateways.RecordHeight(source, receipt.Height);
                 return receipt;
             }
             catch (Exception error) when (Retry.IsOutcomeUnknown(error))
@@ -194,7 +196,7 @@ internal sealed partial class Writer(GatewayPool gateways, TimeSpan timeout)
             }
             catch (ApiException error) when (error.Receipt is not null)
             {
-                gateways.RaiseHeight(endpoint, error.Receipt.Height);
+                gateways.RaiseHeight(source, error.Receipt.Height);
                 throw;
             }
             // No gateway can have admitted an attempt with this invalid body.

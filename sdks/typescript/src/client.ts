@@ -225,11 +225,8 @@ export class Client {
   ): AsyncGenerator<SavedRecord, never> {
     for (;;) {
       const path = `/v1/records/stream?from=${fromPosition}${formatFilter(filter)}`;
-      const { endpoint, response } = await this.#gateways.retryRequest(
-        async (endpoint, timeoutMs) => ({
-          endpoint,
-          response: await this.#gateways.sendRead(endpoint, path, timeoutMs, { signal }),
-        }),
+      const { source, response } = await this.#gateways.retryRequest(
+        (endpoint, timeoutMs) => this.#gateways.sendRead(endpoint, path, timeoutMs, { signal }),
         new Deadline(this.timeoutMs),
         "GET",
         path,
@@ -243,12 +240,12 @@ export class Client {
           }
           const record = parseJson(event) as SavedRecord;
           fromPosition = record.position + 1;
-          this.#gateways.recordHeight(endpoint, record.height);
+          this.#gateways.recordHeight(source, record.height);
           yield record;
         }
       }
       signal?.throwIfAborted();
-      this.#gateways.leaveGateway(endpoint);
+      this.#gateways.leaveGateway(source.endpoint);
       await sleep(FIRST_RETRY_DELAY_MS);
     }
   }

@@ -23,7 +23,20 @@ function rankFailure(error: Error): number {
   return ACCESS_STATUSES.has(error.status) ? -1 : Math.max(0, error.retryAfterMs);
 }
 
-function checkHeight(endpoint: Endpoint, height: number, minHeight: number): void {
+/** Where a response came from. Only the heights of one network instance are comparable. */
+export interface Source {
+  endpoint: Endpoint;
+  instanceId: string;
+}
+
+interface InstanceHeights {
+  /** The highest height in each gateway's responses. */
+  byEndpoint: Map<Endpoint, number>;
+  /** The highest height that the app has been shown. */
+  seenHeight: number;
+}
+
+function checkHeight({ endpoint }: Source, height: number, minHeight: number): void {
   if (height < minHeight)
     throw new ApiError(503, `${endpoint.url} is at height ${height}; expected at least ${minHeight}`);
 }
@@ -32,10 +45,9 @@ function checkHeight(endpoint: Endpoint, height: number, minHeight: number): voi
 export class GatewayPool {
   readonly #endpoints: Endpoint[];
   #currentIndex = 0;
-  /** The highest height in each gateway's responses. */
-  readonly #heights = new Map<Endpoint, number>();
-  /** The highest height that the app has been shown. */
-  #seenHeight = 0;
+  /** Of the latest response that has named one. */
+  #instanceId = "";
+  readonly #instances = new Map<string, InstanceHeights>();
   #nextProbeTime = 0;
 
   constructor(endpoints: Endpoint[]) {
@@ -46,22 +58,35 @@ export class GatewayPool {
     for (const endpoint of this.#endpoints) endpoint.close();
   }
 
+  identifySource(endpoint: Endpoint, response: IncomingMessage): Source {
+    this.#instanceId = String(response.headers["wildgate-instance"] ?? this.#instanceId);
+    return { endpoint, instanceId: this.#instanceId };
+  }
+
+  #getInstance(instanceId: string): InstanceHeights {
+    const instance = this.#instances.get(instanceId) ?? { byEndpoint: new Map(), seenHeight: 0 };
+    this.#instances.set(instanceId, instance);
+    return instance;
+  }
+
   getSeenHeight(): number {
-    return this.#seenHeight;
+    return this.#getInstance(this.#instanceId).seenHeight;
   }
 
-  #getHeight(endpoint: Endpoint): number {
-    return this.#heights.get(endpoint) ?? 0;
+  #getHeight({ endpoint, instanceId }: Source): number {
+    return this.#getInstance(instanceId).byEndpoint.get(endpoint) ?? 0;
   }
 
-  recordHeight(endpoint: Endpoint, height: number): void {
-    this.raiseHeight(endpoint, height);
-    if (height > this.#seenHeight) this.#seenHeight = height;
+  recordHeight(source: Source, height: number): void {
+    this.raiseHeight(source, height);
+    const instance = this.#getInstance(source.instanceId);
+    if (height > instance.seenHeight) instance.seenHeight = height;
   }
 
-  /** No later read is below `height`. */
-  raiseHeight(endpoint: Endpoint, height: number): void {
-    if (height > this.#getHeight(endpoint)) this.#heights.set(endpoint, height);
+  /** No later read from the instance of `source` is below `height`. */
+  raiseHeight(source: Source, height: number): void {
+    if (height > this.#getHeight(source))
+      this.#getInstance(source.instanceId).byEndpoint.set(source.endpoint, height);
   }
 
   /** For a stream of `endpoint` that has ended. */
@@ -101,24 +126,36 @@ export class GatewayPool {
     return retryRequest(sendToEach, deadline, description, signal, () => errors.some(isAttemptTimeout));
   }
 
-  async #fetchHeight(endpoint: Endpoint, timeoutMs: number, signal?: AbortSignal): Promise<void> {
-    const fetchStatus = (path: string) => endpoint.requestJson<Status>(path, timeoutMs, { signal });
+  #fetchHeight(endpoint: Endpoint, timeoutMs: number, signal?: AbortSignal): Promise<Source> {
+    const fetchStatus = async (path: string) => {
+      const response = await checkStatus(await endpoint.fetchResponse(path, timeoutMs, { signal }));
+      const source = this.identifySource(endpoint, response);
+      this.raiseHeight(source, (await endpoint.readJson<Status>(response, path)).committed_height);
+      return source;
+    };
     // Unlike `/v1/status`, no request fault selects this route.
-    const status = await fetchStatus("/readyz").catch((error: unknown) => {
+    return fetchStatus("/readyz").catch((error: unknown) => {
       if (!(error instanceof ApiError && error.status === 503)) throw error;
       // A gateway that is not ready may still answer reads.
       return fetchStatus("/v1/status");
     });
-    this.raiseHeight(endpoint, status.committed_height);
   }
 
   /** Fails if another gateway is ahead. Otherwise the whole network may be stalled, and reads continue. */
-  async #checkStalledGateway(stalled: Endpoint, signal?: AbortSignal): Promise<void> {
+  async #checkStalledGateway(
+    stalled: Source,
+    response: IncomingMessage,
+    signal?: AbortSignal,
+  ): Promise<void> {
     if (performance.now() < this.#nextProbeTime) return;
     this.#nextProbeTime = performance.now() + PROBE_INTERVAL_MS;
-    for (const endpoint of this.#endpoints.filter((endpoint) => endpoint !== stalled)) {
+    // A load balancer can give a new connection another gateway.
+    stalled.endpoint.closeIdleConnections();
+    const { socket } = response;
+    response.once("end", () => socket.destroy());
+    for (const endpoint of this.#endpoints.filter((endpoint) => endpoint !== stalled.endpoint)) {
       await this.#fetchHeight(endpoint, PROBE_TIMEOUT_MS, signal).catch(() => signal?.throwIfAborted());
-      checkHeight(stalled, this.#getHeight(stalled), this.#getHeight(endpoint));
+      checkHeight(stalled, this.#getHeight(stalled), this.#getHeight({ ...stalled, endpoint }));
     }
   }
 
@@ -128,31 +165,37 @@ export class GatewayPool {
     path: string,
     timeoutMs: number,
     options: RequestOptions,
-  ): Promise<IncomingMessage> {
-    const minHeight = Math.max(0, ...this.#heights.values());
-    if (this.#getHeight(endpoint) < minHeight) await this.#fetchHeight(endpoint, timeoutMs, options.signal);
-    checkHeight(endpoint, this.#getHeight(endpoint), minHeight);
+  ): Promise<{ source: Source; response: IncomingMessage }> {
+    const minHeights = new Map(
+      [...this.#instances].map(([id, { byEndpoint }]) => [id, Math.max(0, ...byEndpoint.values())]),
+    );
+    const getMinHeight = ({ instanceId }: Source) => minHeights.get(instanceId) ?? 0;
+    let source: Source = { endpoint, instanceId: this.#instanceId };
+    if (this.#getHeight(source) < getMinHeight(source))
+      source = await this.#fetchHeight(endpoint, timeoutMs, options.signal);
+    checkHeight(source, this.#getHeight(source), getMinHeight(source));
     const response = await endpoint.fetchResponse(path, timeoutMs, options);
+    source = this.identifySource(endpoint, response);
+    const minHeight = getMinHeight(source);
+    this.raiseHeight(source, Number(response.headers["wildgate-height"]));
     try {
+      if ("wildgate-stalled" in response.headers)
+        await this.#checkStalledGateway(source, response, options.signal);
       // Behind a load balancer, each response can come from another gateway.
-      checkHeight(endpoint, Number(response.headers["wildgate-start-height"] ?? minHeight), minHeight);
-      this.raiseHeight(endpoint, Number(response.headers["wildgate-height"]));
-      if ("wildgate-stalled" in response.headers) await this.#checkStalledGateway(endpoint, options.signal);
+      checkHeight(source, Number(response.headers["wildgate-start-height"] ?? minHeight), minHeight);
     } catch (error) {
       response.destroy();
       throw error;
     }
-    return checkStatus(response);
+    return { source, response: await checkStatus(response) };
   }
 
   getJson<T>(path: string, deadline: Deadline, headers?: Record<string, string>): Promise<T> {
     const sendAttempt: SendAttempt<T> = async (endpoint, timeoutMs) => {
-      const response = await endpoint.readJson<T>(
-        await this.sendRead(endpoint, path, timeoutMs, { headers }),
-        path,
-      );
-      if (path === "/v1/status") this.recordHeight(endpoint, (response as Status).committed_height);
-      return response;
+      const { source, response } = await this.sendRead(endpoint, path, timeoutMs, { headers });
+      const body = await endpoint.readJson<T>(response, path);
+      if (path === "/v1/status") this.recordHeight(source, (body as Status).committed_height);
+      return body;
     };
     return this.retryRequest(sendAttempt, deadline, "GET", path);
   }

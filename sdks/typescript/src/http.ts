@@ -115,7 +115,7 @@ export class Endpoint {
   }
 
   /** A NAT that has lost its state drops the bytes of all pooled connections, and each would cost a timeout. */
-  #closeIdleConnections(): void {
+  closeIdleConnections(): void {
     for (const socket of Object.values(this.#agent.freeSockets).flat()) socket?.destroy();
   }
 
@@ -142,7 +142,7 @@ export class Endpoint {
       });
       request.on("timeout", () => {
         request.destroy(new TimeoutError(`no response within ${timeoutMs} ms`));
-        this.#closeIdleConnections();
+        this.closeIdleConnections();
       });
       request.on("error", (error) => reject(new ConnectionError(error, wasConnected)));
       request.on("response", resolve);

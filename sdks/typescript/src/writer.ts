@@ -5,8 +5,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
 
 import { ApiError, PartialWriteError, TimeoutError, UnknownOutcomeError, WildgateError } from "./errors.js";
-import type { GatewayPool } from "./gateways.js";
-import { buildOperationHeader, checkHeaderValue, type Endpoint } from "./http.js";
+import type { GatewayPool, Source } from "./gateways.js";
+import { buildOperationHeader, checkHeaderValue, checkStatus, type Endpoint } from "./http.js";
 import { encodeJson } from "./json.js";
 import type { DrawParameters, LogRecord, Receipt, SavedRecord, Status } from "./model.js";
 import { Deadline, FIRST_RETRY_DELAY_MS, isOutcomeUnknown } from "./retry.js";
@@ -211,18 +211,21 @@ export class Writer {
       const startTime = performance.now();
       const firstTime = options.confirmedCallTime ?? this.#unresolvedTimes.get(key);
       if (firstTime !== undefined) headers["wildgate-retry-age"] = String(Math.floor(startTime - firstTime));
+      let source: Source | undefined;
       try {
         const path = isResend() ? "/v1/records?allow_late=true" : "/v1/records";
+        const response = await endpoint.fetchResponse(path, timeoutMs, { method: "POST", body, headers });
+        source = this.#gateways.identifySource(endpoint, response);
         const receipt = checkReceipt(
-          await endpoint.requestJson(path, timeoutMs, { method: "POST", body, headers }),
+          await endpoint.readJson(await checkStatus(response), path, "POST"),
           records.length,
         );
         this.#resolveKey(key);
-        this.#gateways.recordHeight(endpoint, receipt.height);
+        this.#gateways.recordHeight(source, receipt.height);
         return receipt;
       } catch (error) {
-        if (error instanceof ApiError && error.receipt)
-          this.#gateways.raiseHeight(endpoint, error.receipt.height);
+        if (source && error instanceof ApiError && error.receipt)
+          this.#gateways.raiseHeight(source, error.receipt.height);
         // Only the body of a 422 tells whether the key's write is saved, and a proxy may have cut it.
         const isTruncated = error instanceof ApiError && error.status === 422 && !isContentRefused(error);
         if (isTruncated || isOutcomeUnknown(error)) {

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from http import HTTPStatus
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import urllib3
 
@@ -38,9 +38,20 @@ def parse_height(response: urllib3.BaseHTTPResponse, header_name: str, default: 
     return default
 
 
-def check_height(endpoint: Endpoint, height: int, min_height: int) -> None:
+class Source(NamedTuple):
+    """Where a response came from. Only the heights of one network instance are comparable."""
+
+    endpoint: Endpoint
+    instance_id: str
+
+
+def get_max_height(heights: Mapping[Source, int], instance_id: str) -> int:
+    return max((height for source, height in heights.items() if source.instance_id == instance_id), default=0)
+
+
+def check_height(source: Source, height: int, min_height: int) -> None:
     if height < min_height:
-        detail = f"{endpoint.url} is at {height=}; expected at least {min_height}"
+        detail = f"{source.endpoint.url} is at {height=}; expected at least {min_height}"
         raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE.value, detail)
 
 
@@ -50,28 +61,37 @@ class GatewayPool:
     def __init__(self, endpoints: Iterable[Endpoint]) -> None:
         self._endpoints = list({endpoint.url: endpoint for endpoint in endpoints}.values())
         self._current_index = 0
-        # The highest height in each gateway's responses.
-        self._heights = dict.fromkeys(self._endpoints, 0)
-        # The highest height that the app has been shown.
-        self._seen_height = 0
+        # Of the latest response that has named one.
+        self._instance_id = ""
+        # The highest height in each source's responses.
+        self._heights: dict[Source, int] = {}
+        # The highest of those that the app has been shown.
+        self._seen_heights: dict[Source, int] = {}
         self._next_probe_time = 0.0
 
     def close(self) -> None:
         for endpoint in self._endpoints:
             endpoint.close()
 
+    def identify_source(self, endpoint: Endpoint, response: urllib3.BaseHTTPResponse) -> Source:
+        instance_id = self._instance_id = response.headers.get("Wildgate-Instance", self._instance_id)
+        return Source(endpoint, instance_id)
+
     def get_seen_height(self) -> int:
-        return self._seen_height
+        return get_max_height(self._seen_heights.copy(), self._instance_id)
 
-    def record_height(self, endpoint: Endpoint, height: object) -> None:
+    def record_height(self, source: Source, height: object) -> None:
         if isinstance(height, int):
-            self.raise_height(endpoint, height)
-            self._seen_height = max(self._seen_height, height)
+            self.raise_height(source, height)
+            self._seen_heights[source] = max(self._seen_heights.get(source, 0), height)
 
-    def raise_height(self, endpoint: Endpoint, height: object) -> None:
-        """No later read is below `height`."""
+    def raise_height(self, source: Source, height: object) -> None:
+        """No later read from the instance of `source` is below `height`."""
         if isinstance(height, int):
-            self._heights[endpoint] = max(self._heights[endpoint], height)
+            self._heights[source] = max(self._get_height(source), height)
+
+    def _get_height(self, source: Source) -> int:
+        return self._heights.get(source, 0)
 
     def leave_gateway(self, endpoint: Endpoint) -> None:
         """For a stream of `endpoint` that has ended."""
@@ -102,27 +122,36 @@ class GatewayPool:
         description = f"{method} {self._endpoints[self._current_index].url}{path}"
         return retry_request(send_to_each, deadline, description, lambda _: any(map(is_attempt_timeout, errors)))
 
-    def _fetch_height(self, endpoint: Endpoint, timeout_s: float) -> None:
+    def _fetch_height(self, endpoint: Endpoint, timeout_s: float) -> Source:
+        def fetch_status(path: str) -> Source:
+            response = check_status(endpoint.fetch_response("GET", path, timeout_s))
+            source = self.identify_source(endpoint, response)
+            self.raise_height(source, endpoint.read_json(response, "GET", path)["committed_height"])
+            return source
+
         try:
             # Unlike `/v1/status`, no request fault selects this route.
-            status = endpoint.request_json("GET", "/readyz", timeout_s)
+            return fetch_status("/readyz")
         except ApiError as error:
             if error.status != HTTPStatus.SERVICE_UNAVAILABLE:
                 raise
             # A gateway that is not ready may still answer reads.
-            status = endpoint.request_json("GET", "/v1/status", timeout_s)
-        self.raise_height(endpoint, status["committed_height"])
+            return fetch_status("/v1/status")
 
-    def _check_stalled_gateway(self, stalled: Endpoint) -> None:
+    def _check_stalled_gateway(self, stalled: Source) -> None:
         """Fails if another gateway is ahead. Otherwise the whole network may be stalled, and reads continue."""
         if time.monotonic() < self._next_probe_time:
             return
         self._next_probe_time = time.monotonic() + PROBE_INTERVAL_S
+        # A load balancer can give a new connection another gateway.
+        stalled.endpoint.close()
         for endpoint in self._endpoints:
-            if endpoint is not stalled:
+            if endpoint is not stalled.endpoint:
                 with suppress(WildgateError, urllib3.exceptions.HTTPError):
                     self._fetch_height(endpoint, PROBE_TIMEOUT_S)
-                check_height(stalled, self._heights[stalled], self._heights[endpoint])
+                check_height(
+                    stalled, self._get_height(stalled), self._get_height(Source(endpoint, stalled.instance_id))
+                )
 
     def send_read(
         self,
@@ -131,29 +160,32 @@ class GatewayPool:
         timeout_s: float,
         headers: Mapping[str, str] | None = None,
         is_stream: bool = False,
-    ) -> urllib3.BaseHTTPResponse:
+    ) -> tuple[Source, urllib3.BaseHTTPResponse]:
         """One attempt. It fails if the response, an error too, may lack a height that the client has learned."""
-        min_height = max(self._heights.values())
-        if self._heights[endpoint] < min_height:
-            self._fetch_height(endpoint, timeout_s)
-        check_height(endpoint, self._heights[endpoint], min_height)
+        known_heights, source = self._heights.copy(), Source(endpoint, self._instance_id)
+        if self._get_height(source) < get_max_height(known_heights, source.instance_id):
+            source = self._fetch_height(endpoint, timeout_s)
+            check_height(source, self._get_height(source), get_max_height(known_heights, source.instance_id))
         response = endpoint.fetch_response("GET", path, timeout_s, headers=headers, is_stream=is_stream)
+        source = self.identify_source(endpoint, response)
+        min_height = get_max_height(known_heights, source.instance_id)
+        self.raise_height(source, parse_height(response, "Wildgate-Height", 0))
         try:
-            # Behind a load balancer, each response can come from another gateway.
-            check_height(endpoint, parse_height(response, "Wildgate-Start-Height", min_height), min_height)
-            self.raise_height(endpoint, parse_height(response, "Wildgate-Height", 0))
             if "Wildgate-Stalled" in response.headers:
-                self._check_stalled_gateway(endpoint)
+                self._check_stalled_gateway(source)
+            # Behind a load balancer, each response can come from another gateway.
+            check_height(source, parse_height(response, "Wildgate-Start-Height", min_height), min_height)
         except ApiError:
             response.close()
             raise
-        return check_status(response)
+        return source, check_status(response)
 
     def get_json(self, path: str, deadline: Deadline, headers: Mapping[str, str] | None = None) -> Any:
         def send_attempt(endpoint: Endpoint, timeout_s: float) -> Any:
-            response = endpoint.read_json(self.send_read(endpoint, path, timeout_s, headers), "GET", path)
+            source, response = self.send_read(endpoint, path, timeout_s, headers)
+            body = endpoint.read_json(response, "GET", path)
             if path == "/v1/status":
-                self.record_height(endpoint, response.get("committed_height"))
-            return response
+                self.record_height(source, body.get("committed_height"))
+            return body
 
         return self.retry_request(send_attempt, deadline, "GET", path)

@@ -10,7 +10,7 @@ from http import HTTPStatus
 from typing import NamedTuple, cast
 
 from wildgate._gateways import GatewayPool
-from wildgate._http import Endpoint, build_operation_header, check_header_value
+from wildgate._http import Endpoint, build_operation_header, check_header_value, check_status
 from wildgate._json import encode_json
 from wildgate._retry import FIRST_RETRY_DELAY_S, Deadline, is_outcome_unknown
 from wildgate.errors import ApiError, PartialWriteError, UnknownOutcomeError, WildgateError
@@ -159,10 +159,12 @@ class Writer:
             if (first_time := call.confirmed_call_time or self._unresolved_times.get(key)) is not None:
                 headers["Wildgate-Retry-Age"] = str(int(max(0, start_time - first_time) * 1000))
             try:
-                receipt = check_receipt(endpoint.request_json("POST", path, timeout_s, body, headers), len(records))
+                response = endpoint.fetch_response("POST", path, timeout_s, body, headers)
+                source = self._gateways.identify_source(endpoint, response)
+                receipt = check_receipt(endpoint.read_json(check_status(response), "POST", path), len(records))
             except BaseException as error:
                 if isinstance(error, ApiError) and isinstance(error.receipt, dict):
-                    self._gateways.raise_height(endpoint, error.receipt.get("height"))
+                    self._gateways.raise_height(source, error.receipt.get("height"))
                 if is_outcome_unknown(error):
                     self._unresolved_rounds[key], is_resend = draw_round, True
                     self._unresolved_times.setdefault(key, start_time)
@@ -173,7 +175,7 @@ class Writer:
                     self._resolve_key(key)
                 raise
             self._resolve_key(key)
-            self._gateways.record_height(endpoint, receipt["height"])
+            self._gateways.record_height(source, receipt["height"])
             return receipt
 
         try:

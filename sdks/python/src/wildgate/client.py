@@ -12,7 +12,7 @@ from urllib.parse import urlencode
 import urllib3
 
 from wildgate._events import read_event_data
-from wildgate._gateways import GatewayPool
+from wildgate._gateways import GatewayPool, Source
 from wildgate._http import Endpoint, build_operation_header
 from wildgate._json import encode_json, parse_json
 from wildgate._retry import DEFAULT_TIMEOUT_S, FIRST_RETRY_DELAY_S, Deadline
@@ -48,12 +48,13 @@ def format_path(route: str, **parameters: object) -> str:
 
 def open_stream(
     gateways: GatewayPool, path: str, endpoint: Endpoint, timeout_s: float
-) -> tuple[Endpoint, urllib3.BaseHTTPResponse]:
-    response = cast(urllib3.HTTPResponse, gateways.send_read(endpoint, path, timeout_s, is_stream=True))
+) -> tuple[Source, urllib3.BaseHTTPResponse]:
+    source, base_response = gateways.send_read(endpoint, path, timeout_s, is_stream=True)
+    response = cast(urllib3.HTTPResponse, base_response)
     response.auto_close = False
     if response.connection and response.connection.sock:
         response.connection.sock.settimeout(STREAM_IDLE_TIMEOUT_S)
-    return endpoint, response
+    return source, response
 
 
 class Client:
@@ -216,7 +217,7 @@ class Client:
         while True:
             path = format_path("/v1/records/stream", from_=from_position, key=key, kind=kind, key_prefix=key_prefix)
             send_attempt = partial(open_stream, self._gateways, path)
-            endpoint, response = self._gateways.retry_request(send_attempt, Deadline(self.timeout_s), "GET", path)
+            source, response = self._gateways.retry_request(send_attempt, Deadline(self.timeout_s), "GET", path)
             # A stream may end inside a character.
             with closing(response), suppress(urllib3.exceptions.HTTPError, UnicodeDecodeError):
                 for event in read_event_data(cast(BinaryIO, response)):
@@ -225,9 +226,9 @@ class Client:
                         continue
                     record = parse_json(event)
                     from_position = record["position"] + 1
-                    self._gateways.record_height(endpoint, record.get("height"))
+                    self._gateways.record_height(source, record.get("height"))
                     yield record
-            self._gateways.leave_gateway(endpoint)
+            self._gateways.leave_gateway(source.endpoint)
             time.sleep(FIRST_RETRY_DELAY_S)
 
     def get_draw(self, position: int) -> Draw:
