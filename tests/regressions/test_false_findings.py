@@ -169,3 +169,19 @@ def test_consumer_with_two_streams(stack, start_run):
     open_stream(stack, run, start_position=3)
     wait_until(run.list_verdicts, 2)
     assert_no_proven_finding(run)
+
+
+@pytest.mark.parametrize("path", ["/drand/public/{}", "/v1/heights"])
+def test_spins_whose_outcomes_come_from_beacon_values(start_run, path):
+    run = start_run('beacon_period = "1s"')
+    run.inject_fault("beacon_stall")
+    run.save_draw("first")
+    # The first draw is overdue 2 s after its round is due.
+    time.sleep(6)
+    run.save_draw("second")
+    run.heal_faults()
+    for record in run.get_json("/v1/records?key=table")["records"]:
+        target = path.format(record["draw"]["round"])
+        require_setup(wait_until(lambda target=target: run.call_node(target).status == 200, 60), f"{target} failed")
+    time.sleep(3)
+    assert_no_proven_finding(run)

@@ -56,7 +56,7 @@ pub enum FindingName {
     /// The app stopped waiting for a pending and overdue draw, and repeated it on a later round
     ///
     /// The second draw has the `key`, `kind` and parameters of the first, which was 2 s overdue. It is only
-    /// suspected if the app requests the first draw afterwards.
+    /// suspected if the app requests the first draw or its beacon value afterwards.
     Redraw,
     /// The app first sent a bet after a draw on its key was saved, while that draw was pending
     ///

@@ -65,6 +65,8 @@ pub(super) struct Target {
     pub key_prefix: Option<SmolStr>,
     pub kind: Option<SmolStr>,
     pub from: u64,
+    /// Of a `Route::Round` with a number.
+    pub round: Option<u64>,
     pub is_descending: bool,
 }
 
@@ -81,7 +83,8 @@ impl Target {
             _ if path.contains("/public/") => Route::Round,
             _ => Route::Other,
         };
-        let mut parsed = Self { route, ..Self::default() };
+        let round = path.split_once("/public/").and_then(|(_, round)| round.parse().ok());
+        let mut parsed = Self { route, round, ..Self::default() };
         for (name, value) in form_urlencoded::parse(query.as_bytes()) {
             match &*name {
                 "key" => parsed.key = Some(value.into()),

@@ -107,3 +107,14 @@ fn operation_repeats_a_write_only_with_its_kind_and_key_and_without_its_retry() 
         assert_eq!(trace.finish_app(), expected, "{key} {is_retried}");
     }
 }
+
+#[test]
+fn equal_draws_whose_outcomes_come_from_an_export_need_operations() {
+    check_remedy(Redraw, "Wildgate-Operation", None, |trace, operations| {
+        trace.operation = operations[0];
+        trace.save_record(create_draw("a", 2));
+        trace.advance_time(10_000);
+        trace.operation = operations[1];
+        trace.save_record(create_draw("b", 6));
+    });
+}

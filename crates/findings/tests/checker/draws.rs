@@ -143,6 +143,31 @@ fn operation_decides_a_redraw_that_a_test_waits_for() {
 }
 
 #[test]
+fn request_for_the_value_of_the_first_draw_leaves_a_redraw_suspected() {
+    for (target, is_awaited, level) in [
+        ("/drand/public/2", false, Suspected),
+        ("/drand/public/2", true, Suspected),
+        ("/drand/public/6", false, Proven),
+        ("/v1/heights", false, Suspected),
+        ("/v1/heights", true, Proven),
+    ] {
+        let mut trace = save_first_draw();
+        is_awaited.then(|| trace.wait_for_draw(0, 1_000));
+        trace.serve_round("/drand/public/latest", 1);
+        let request_value = |trace: &mut Trace, target| {
+            let sent = trace.send_read(target);
+            trace.end_request(sent, Response { status: Some(404), ..Response::default() });
+        };
+        request_value(&mut trace, "/drand/public/2");
+        trace.advance_time(10_000);
+        trace.save_record(create_draw("b", 6));
+        trace.advance_time(100);
+        request_value(&mut trace, target);
+        assert_eq!(trace.finish_app(), list_redraw(level), "{target} {is_awaited}");
+    }
+}
+
+#[test]
 fn exit_proves_a_redraw_only_after_the_second_outcome() {
     let mut trace = repeat_overdue_draw();
     assert_eq!(trace.exit_app(), list_redraw(Suspected));

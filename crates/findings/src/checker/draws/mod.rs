@@ -25,6 +25,7 @@ use self::draw_ids::DrawIds;
 pub use self::history::HistoryStorage;
 use self::logged_record::LoggedRecord;
 use self::overlaps::Overlap;
+use self::reads::BeaconReads;
 use self::saved_draw::Readiness;
 use self::scopes::ScopeTable;
 use self::store::DrawStore;
@@ -65,6 +66,7 @@ pub(super) struct DrawTable {
     /// The positions of the draws.
     pending_by_round: HashMap<u64, Vec<u64>>,
     ready_rounds: HashMap<u64, Readiness>,
+    beacon_reads: BeaconReads,
     cutoffs: CutoffTable,
     commit_times: HashMap<u64, Bounds>,
     ids: DrawIds,
@@ -141,6 +143,7 @@ impl DrawTable {
                 || draw.may_have_finding()
                 || successors.contains(&draw.record.position)
         });
+        self.beacon_reads.retain_rounds(self.draws.list_draws());
         self.scopes.expire_draws(start_us);
         let draws = self.draws.list_draws().filter(|draw| !draw.get_details().bets.is_empty());
         self.scopes.limit_histories(draws.filter_map(|draw| draw.scope));

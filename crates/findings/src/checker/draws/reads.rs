@@ -3,12 +3,48 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use foldhash::{HashMap, HashSet};
 use wildgate_trace::Node;
 
 use super::DrawTable;
 use super::saved_draw::{DISCONNECT_DELAY_US, Readiness, SavedDraw, hash_key};
 use crate::checker::SECOND_US;
 use crate::checker::exchange::{End, Exchange, Read, Route};
+
+/// The app's requests for beacon values, from which it can compute outcomes without requesting a draw.
+#[derive(Default)]
+pub struct BeaconReads {
+    /// The time of the last request for each round of a stored draw.
+    round_times_us: HashMap<u64, u64>,
+    /// Of the last request for heights. The trace does not say which rounds they have.
+    heights_time_us: u64,
+}
+
+impl BeaconReads {
+    fn add_request(&mut self, exchange: &Exchange, time_us: u64) {
+        let served_round = exchange.end.get().and_then(|end| end.response.round);
+        let known_us = match served_round.or(exchange.target.round) {
+            Some(round) => self.round_times_us.entry(round).or_default(),
+            None if exchange.target.route == Route::Heights => &mut self.heights_time_us,
+            None => return,
+        };
+        *known_us = time_us.max(*known_us);
+    }
+
+    /// The last time at which the app may have requested the value of `draw`, or 0.
+    pub fn get_request_time(&self, draw: &SavedDraw) -> u64 {
+        // An app that has requested the draw itself does not take its outcomes from heights.
+        let heights_time_us = if draw.requested_us == 0 { self.heights_time_us } else { 0 };
+        self.round_times_us.get(&draw.round).copied().unwrap_or(0).max(heights_time_us)
+    }
+
+    pub fn retain_rounds<'a>(&mut self, draws: impl Iterator<Item = &'a SavedDraw>) {
+        if !self.round_times_us.is_empty() {
+            let rounds = HashSet::from_iter(draws.map(|draw| draw.round));
+            self.round_times_us.retain(|round, _| rounds.contains(round));
+        }
+    }
+}
 
 impl DrawTable {
     fn find_awaited_draw(&mut self, exchange: &Exchange) -> Option<&mut SavedDraw> {
@@ -18,6 +54,7 @@ impl DrawTable {
     }
 
     pub fn start_wait(&mut self, exchange: &Exchange) {
+        self.beacon_reads.add_request(exchange, exchange.arrival.latest_us);
         let Some(draw) = self.find_awaited_draw(exchange) else { return };
         draw.requested_us = draw.requested_us.max(exchange.arrival.latest_us);
         let waits = &mut draw.edit_details().waits;
@@ -28,6 +65,9 @@ impl DrawTable {
     }
 
     pub fn end_read(&mut self, exchange: &Arc<Exchange>, end: &End) {
+        if end.response.status.is_some() {
+            self.beacon_reads.add_request(exchange, end.get_time().latest_us);
+        }
         if let (Some(round), Node::Gateway(_)) = (end.response.round, exchange.node) {
             // The app can compute these outcomes, so their cutoffs do not matter to it.
             let readiness = Readiness { time: end.get_time(), height: u64::MAX };

@@ -11,11 +11,16 @@ use crate::checker::report::{OpenFact, Report};
 use crate::finding::{describe_redraw, describe_repeated_id};
 use crate::{Finding, FindingName};
 
+const REPLACEMENT_ASSUMPTION: &str = ". This assumes that the app does not use the first draw; if it does, give each its own Wildgate-Operation";
+
 fn report_redraw(open_fact: OpenFact, first: &SavedDraw, successor: &Successor, report: &mut Report) {
     let (name, second) = (FindingName::Redraw, &successor.record);
     report.add_finding((name, open_fact), second.decode_key().as_deref(), |context| {
         let (earlier, later) = ((first.record.position, first.round), (second.position, successor.round));
-        let finding = (name, describe_redraw(earlier, later), vec![earlier.0, later.0]);
+        let is_assumed =
+            open_fact.is_none() && first.requested_us == 0 && first.record.write.operation.is_none();
+        let event = describe_redraw(earlier, later) + if is_assumed { REPLACEMENT_ASSUMPTION } else { "" };
+        let finding = (name, event, vec![earlier.0, later.0]);
         let finding = second.create_finding(finding, Some(&first.record), context);
         first.complete_finding(finding, successor.arrival.latest_us, context)
     });
@@ -33,10 +38,9 @@ impl DrawTable {
             let details = draw.get_details();
             let redraw = details.successor.as_ref().and_then(|successor| {
                 let second = self.draws.get_draw(successor.record.position);
-                Some((
-                    draw.check_redraw(successor, second.is_some_and(|draw| draw.has_outcome), report)?,
-                    successor,
-                ))
+                let has_second_outcome = second.is_some_and(|draw| draw.has_outcome);
+                let value_request_us = self.beacon_reads.get_request_time(draw);
+                Some((draw.check_redraw(successor, has_second_outcome, value_request_us, report)?, successor))
             });
             if !details.bets.is_empty() {
                 let history = draw.scope.and_then(|scope| self.scopes.get_history(scope));

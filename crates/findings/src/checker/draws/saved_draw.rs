@@ -253,16 +253,19 @@ impl SavedDraw {
         )
     }
 
-    /// `None` if the app's next requests decide it.
+    /// `None` if the app's next requests decide it. `value_request_us` is the time of its last request for the beacon value.
     pub fn check_redraw(
         &self,
         successor: &Successor,
         has_second_outcome: bool,
+        value_request_us: u64,
         report: &mut Report,
     ) -> Option<OpenFact> {
         let Successor { record: second, arrival, earliest_us, overdue_us, .. } = successor;
         if self.record.shares_operation(&second.write.operation) == Some(true) {
-            let is_used = self.has_outcome || self.get_details().waits.open_count > 0;
+            let is_used = self.has_outcome
+                || self.get_details().waits.open_count > 0
+                || value_request_us > arrival.latest_us;
             let open_fact =
                 "whether its operation needs both draws, since the first was not overdue and is still used";
             return Some((is_used && earliest_us < overdue_us).then_some(open_fact));
@@ -283,6 +286,8 @@ impl SavedDraw {
             || (report.is_final && last_end.is_some_and(is_ended_by_exit))
         {
             "whether the app uses the first draw, which was requested afterwards"
+        } else if value_request_us > arrival.latest_us {
+            "whether the app computes the first outcome from its beacon value, which was requested afterwards"
         } else if waits.last.is_none() && decode_data_hash(&self.record) != decode_data_hash(second) {
             "whether the two draws have one purpose, since their data differs"
         } else if last_end.is_some_and(|end| end.response.delivery == Delivery::Unknown) {
