@@ -28,14 +28,16 @@ def save_bet(idempotency_key="bet", key="table", timeout_s=60):
         time.sleep(1 if status in (429, 503) else 0.05)
     return statuses
 
+def read_scenario():
+    with open(os.environ["PYTEST_ADDOPTS"].rpartition("=")[2].replace("tests.xml", "scenario.toml")) as file:
+        return file.read()
+
 def has_fault(*words):
     '''Whether the run's scenario has all `words`. Unlike a deadline, that does not depend on the machine's load.'''
-    path = os.environ["PYTEST_ADDOPTS"].rpartition("=")[2].replace("tests.xml", "scenario.toml")
-    with open(path) as file:
-        return all(word in text for text in [file.read()] for word in words)
+    return all(word in read_scenario() for word in words)
 
-def count_run():
-    with open("runs", "ab", buffering=0) as file:
+def count_run(path="runs"):
+    with open(path, "ab", buffering=0) as file:
         file.write(b".")
         return file.tell()
 """
@@ -220,3 +222,45 @@ if has_fault("drop_request") or (os.path.exists("runs") and not has_fault("fault
 """
     exit_code, report = explore_app(source, *SHORT_SEARCH)
     assert (exit_code, ["without faults" in failure["note"] for failure in report["failures"]]) == (3, [True])
+
+
+@pytest.mark.parametrize(("has_hang", "expected"), [(True, (4, ["reproduced"])), (False, (0, ["timeout"]))])
+def test_timeout_that_does_not_recur_hides_no_hang_under_the_same_type_of_fault(explore_app, has_hang, expected):
+    source = f"""
+import zlib
+statuses = [save_bet(str(index)) for index in range(3)]
+if {has_hang} and statuses[2] and not any(statuses[:2]) and has_fault("lose_response"):
+    raise TimeoutError
+if has_fault("lose_response", "once_per_kind") and count_run(str(zlib.crc32(read_scenario().encode()))) == 1:
+    raise TimeoutError
+"""
+    exit_code, report = explore_app(source, *SHORT_SEARCH)
+    assert (exit_code, [failure["status"] for failure in report["failures"]]) == expected
+
+
+def test_logged_timeout_hides_no_summary_that_differs_only_in_its_values(explore_app):
+    source = """
+save_bet()
+failed_count = int(has_fault("hold_write", "4s"))
+print("request timed out, retrying" * failed_count, f"{failed_count} checks failed", sep="\\n")
+sys.exit(failed_count)
+"""
+    exit_code, report = explore_app(source, *LONG_SEARCH)
+    assert (exit_code, [failure["message"] for failure in report["failures"]]) == (3, ["1 checks failed"])
+
+
+@pytest.mark.needs("node")
+def test_timeout_of_a_node_suite_under_a_long_delay_is_not_blamed(explore_app, tmp_path):
+    (tmp_path / "suite.test.mjs").write_text("""
+import { describe, it } from "node:test";
+import { setTimeout } from "node:timers/promises";
+describe("table", { timeout: 100 }, () => it("saves a bet", ({ signal }) => setTimeout(60_000, 0, { signal })));
+""")
+    source = """
+save_bet()
+if has_fault("hold_write", "4s"):
+    option = "--test-reporter-destination=" + os.environ["PYTEST_ADDOPTS"].rpartition("=")[2]
+    os.execvp("node", ["node", "--test", "--test-reporter=junit", option, "suite.test.mjs"])
+"""
+    exit_code, report = explore_app(source, *LONG_SEARCH)
+    assert (exit_code, ["--long-delay" in failure["note"] for failure in report["failures"]]) == (3, [True])

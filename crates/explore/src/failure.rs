@@ -9,6 +9,8 @@ const MAX_MESSAGE_CHARACTERS: usize = 200;
 /// Starts the lines that the TypeScript SDK appends to an error's message. They differ in every run, and `node --test`
 /// joins them with the first line.
 const SDK_DIAGNOSTICS_PREFIX: &str = "wildgate network: ";
+/// `node --test` reports only this for the tests of a suite that has timed out, and also of one whose hook has failed.
+const CANCELLED_TEST_MESSAGE: &str = "test did not finish before its parent";
 
 fn compile_pattern(pattern: &str) -> Regex {
     Regex::new(pattern).expect("the tests use every pattern")
@@ -83,9 +85,9 @@ impl Failure {
             line.chars().filter(|character| !character.is_control()).take(MAX_MESSAGE_CHARACTERS).collect();
         // An assertion may quote a value such as 'timed out'.
         let group = match [line, &remove_quotes(line)].map(|line| TIMEOUT_PATTERN.is_match(line)) {
-            [false, _] => Group::Message(remove_values(&message)),
-            [true, false] => Group::PossibleTimeout(remove_values(&message)),
             [true, true] => Group::Timeout,
+            [false, _] if !line.contains(CANCELLED_TEST_MESSAGE) => Group::Message(remove_values(&message)),
+            _ => Group::PossibleTimeout(remove_values(&message)),
         };
         Self { group, message, test }
     }
@@ -111,24 +113,42 @@ pub fn parse_junit(text: &str) -> Vec<Failure> {
 
 /// The lines that a passing run prints, which explain no failure.
 #[derive(Default)]
-pub struct KnownOutput(HashSet<String>);
+pub struct KnownOutput {
+    lines_without_values: HashSet<String>,
+    /// With their values, since `0 failed` says something else than `1 failed`.
+    error_lines: HashSet<String>,
+}
 
 impl KnownOutput {
     pub fn new(output: &str) -> Self {
-        Self(strip_ansi_escapes::strip_str(output).lines().map(|line| remove_values(line.trim())).collect())
+        let output = strip_ansi_escapes::strip_str(output);
+        let lines = output.lines().map(str::trim);
+        Self {
+            lines_without_values: lines.clone().map(remove_values).collect(),
+            error_lines: lines.filter(|line| ERROR_PATTERN.is_match(line)).map(String::from).collect(),
+        }
     }
 
     /// The failure of a command without a JUnit file. A line about a timeout may be the log of a retry, and another error
     /// may only report a timeout. So a timeout is established only if it ends the output and is its only error.
     pub fn find_failure(&self, output: &str, exit_code: i32) -> Failure {
         let output = strip_ansi_escapes::strip_str(output);
-        let is_new = |line: &&str| !line.is_empty() && !self.0.contains(&remove_values(line));
+        let is_new =
+            |line: &&str| !line.is_empty() && !self.lines_without_values.contains(&remove_values(line));
+        let is_changed_error = |line: &&str| {
+            ERROR_PATTERN.is_match(line)
+                && !TIMEOUT_PATTERN.is_match(line)
+                && !self.error_lines.contains(*line)
+        };
         let lines = Vec::from_iter(output.lines().map(str::trim).filter(is_new));
         let (timeout_lines, other_lines): (Vec<&str>, Vec<&str>) =
             lines.iter().partition(|line| TIMEOUT_PATTERN.is_match(line));
         let error_line = [&EXCEPTION_PATTERN, &ERROR_PATTERN]
             .into_iter()
             .find_map(|pattern| other_lines.iter().find(|line| pattern.is_match(line)));
+        let changed_line =
+            timeout_lines.first().and_then(|_| output.lines().map(str::trim).find(is_changed_error));
+        let error_line = error_line.or(changed_line.as_ref());
         match (timeout_lines.last(), error_line) {
             (None, None) => {
                 Failure::new(Group::ExitCode(exit_code), format!("the command exited with code {exit_code}"))
@@ -224,5 +244,7 @@ mod tests {
         );
         assert_eq!(find_message("FAIL table\n1 failed"), "FAIL table");
         assert_eq!(find_message("1 failed"), "the command exited with code 3");
+        assert_eq!(find_message("timed out\n1 failed"), "1 failed");
+        assert_eq!(known.find_failure("timed out\n0 failed", 3).group, Group::Timeout);
     }
 }

@@ -39,6 +39,11 @@ impl RunResult {
         self.schedule.has_long_delay() && self.excess_duration.is_zero()
     }
 
+    /// Whether the delays of its faults may be too short to explain a timeout.
+    pub fn may_be_hang(&self) -> bool {
+        !self.excess_duration.is_zero() || self.schedule.is_mild_per_key()
+    }
+
     /// A possible timeout also repeats a timeout, so that its run does not count as a passed replay.
     pub fn find_failure(&self, group: &Group) -> Option<&Failure> {
         let mut failures = self.failures.iter();

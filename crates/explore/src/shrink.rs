@@ -63,7 +63,9 @@ impl ShrunkFailure {
         let explained_results = [&result].into_iter().chain(&results).filter(|_| is_explained);
         let short_schedules =
             Vec::from_iter(explained_results.filter_map(|result| result.schedule.remove_long_faults()));
-        results.truncate(MAX_ALTERNATIVE_COUNT);
+        if !group.may_be_timeout() {
+            results.truncate(MAX_ALTERNATIVE_COUNT);
+        }
         let mut failure = Self {
             status: FailureStatus::default(),
             note: None,
@@ -199,26 +201,71 @@ impl Shrinker<'_> {
     /// `None` if it was stopped. `failure` is then as far as it has got.
     async fn shrink_failure(mut self) -> Result<Option<()>> {
         if !self.failure.short_schedules.is_empty() {
-            let failed_runs =
+            let mut failed_runs =
                 finish_runs!(self.find_failed_runs(self.failure.short_schedules.iter().collect(), false));
-            let Some(result) = failed_runs.into_iter().min_by_key(|result| result.schedule.rank_complexity())
-            else {
+            if failed_runs.is_empty() {
                 self.failure.set_explained_timeout();
                 return Ok(Some(()));
-            };
-            self.failure.result = result;
+            }
+            failed_runs.sort_by_key(|result| result.schedule.rank_complexity());
+            (self.failure.result, self.failure.alternatives) = (failed_runs.remove(0), failed_runs);
         }
-        let failures = &self.failure.result.failures;
-        let failure = self.failure.result.find_failure(&self.failure.group);
-        let test = failure.into_iter().chain(failures).find_map(|failure| failure.test.clone());
-        self.failure.test = test.filter(|_| self.runner.command.can_select_test());
+        self.select_test();
         match self.failure.group.may_be_timeout() {
-            true => self.shrink_timeout().await,
+            true => self.shrink_timeouts().await,
             false => self.shrink_other_failure().await,
         }
     }
 
-    async fn shrink_timeout(&mut self) -> Result<Option<()>> {
+    fn select_test(&mut self) {
+        let failures = &self.failure.result.failures;
+        let failure = self.failure.result.find_failure(&self.failure.group);
+        let test = failure.into_iter().chain(failures).find_map(|failure| failure.test.clone());
+        self.failure.test = test.filter(|_| self.runner.command.can_select_test());
+    }
+
+    /// The runs of a group of timeouts may have different causes, so the cause of one explains no other.
+    async fn shrink_timeouts(&mut self) -> Result<Option<()>> {
+        let mut cause = finish_runs!(self.shrink_timeout());
+        while cause == TimeoutCause::DelaysOrLoad && finish_runs!(self.select_other_timeout()) {
+            cause = finish_runs!(self.shrink_timeout());
+        }
+        match cause {
+            TimeoutCause::App => self.failure.status = FailureStatus::Reproduced,
+            TimeoutCause::AppOrKeyCount => self.failure.note = Some(MANY_KEYS_NOTE),
+            TimeoutCause::Unknown => self.failure.note = Some(FAILED_CONTROL_NOTE),
+            TimeoutCause::DelaysOrLoad => self.failure.set_explained_timeout(),
+        }
+        Ok(Some(()))
+    }
+
+    /// Replaces `result` with the simplest of `alternatives` that times out again, also alone. Returns whether there is one.
+    async fn select_other_timeout(&mut self) -> Result<Option<bool>> {
+        // After a timeout that the faults explain, a further one of that kind would only repeat the shrinking.
+        let is_repeatable = self.failure.failed_replay_count == self.failure.replay_count;
+        let select_schedule = |result: RunResult| match result.is_timeout_explained() {
+            true => result.schedule.remove_long_faults(),
+            false => (!is_repeatable || result.may_be_hang()).then_some(result.schedule),
+        };
+        let schedules = Vec::from_iter(self.failure.alternatives.drain(..).filter_map(select_schedule));
+        let test = self.failure.test.take();
+        let mut failed_runs = finish_runs!(self.find_failed_runs(schedules.iter().collect(), false));
+        failed_runs.sort_by_key(|result| result.schedule.rank_complexity());
+        while !failed_runs.is_empty() {
+            let schedule = failed_runs.remove(0).schedule;
+            if let Some(result) = finish_runs!(self.find_failed_runs(vec![&schedule], true)).pop() {
+                self.failure.initial_fault_count = schedule.faults.len();
+                (self.failure.result, self.failure.alternatives) = (result, failed_runs);
+                (self.failure.replay_count, self.failure.failed_replay_count) = (0, 0);
+                self.select_test();
+                return Ok(Some(true));
+            }
+        }
+        self.failure.test = test;
+        Ok(Some(false))
+    }
+
+    async fn shrink_timeout(&mut self) -> Result<Option<TimeoutCause>> {
         finish_runs!(self.confirm_schedule());
         if self.failure.failed_replay_count > 0 {
             finish_runs!(self.minimize_schedule(list_simplifications));
@@ -233,13 +280,7 @@ impl Shrinker<'_> {
                 cause = TimeoutCause::App;
             }
         }
-        match cause {
-            TimeoutCause::App => self.failure.status = FailureStatus::Reproduced,
-            TimeoutCause::AppOrKeyCount => self.failure.note = Some(MANY_KEYS_NOTE),
-            TimeoutCause::Unknown => self.failure.note = Some(FAILED_CONTROL_NOTE),
-            TimeoutCause::DelaysOrLoad => self.failure.set_explained_timeout(),
-        }
-        Ok(Some(()))
+        Ok(Some(cause))
     }
 
     async fn shrink_other_failure(&mut self) -> Result<Option<()>> {
@@ -364,8 +405,8 @@ impl Shrinker<'_> {
 
     /// Blames the app only if the machine's load and the faults' own delays are both ruled out.
     async fn find_timeout_cause(&self) -> Result<Option<TimeoutCause>> {
-        let RunResult { schedule, excess_duration, .. } = &self.failure.result;
-        if (excess_duration.is_zero() && !schedule.is_mild_per_key())
+        let schedule = &self.failure.result.schedule;
+        if !self.failure.result.may_be_hang()
             || schedule.faults.is_empty()
             || self.failure.failed_replay_count + 1 < self.failure.replay_count
         {
