@@ -76,3 +76,11 @@ def test_failure():
     output = run_process(BINARY, "run", "--scenario=scenario.toml", "--", *command, cwd=tmp_path).stdout
     require_setup("1 failed, 1 passed" in output and "wildgate network" in output, output)
     assert "faults selected" not in output
+
+
+@pytest.mark.open_bug("the test lacks its fault")
+def test_fault_on_an_undeclared_key_belongs_to_the_only_test(run):
+    start_time = time.monotonic() - 30
+    run.lose_receipt()
+    faults = report_test(run, "bet", start_time, keys=["wallet"])["faults"]
+    assert any(fault["selected_requests"] for fault in faults), "the test lacks its fault"
