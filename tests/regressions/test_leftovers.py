@@ -81,6 +81,17 @@ def test_down_of_one_machine_leaves_the_rendezvous_running(stack, tmp_path):
     network.save_values([0])
 
 
+def test_machines_of_a_killed_run_stop_despite_its_data_directory(stack, tmp_path):
+    fleet = Fleet(stack, tmp_path)
+    joins = fleet.join_machines(2)
+    run = fleet.start_launch("run", 2, "--validators", 4, "--data-dir", tmp_path / "net")
+    run.read_network()
+    pids = [pid for join in joins for pid in join.list_pids()]
+    run.kill_processes()
+    assert wait_for_exits(pids, 120), "the machines outlive the run"
+    assert all(list(fleet.get_machine_directory(index).glob("validators/*/chain.log")) for index in range(2))
+
+
 def test_run_removes_the_directory_of_a_network_that_its_killed_command_has_started(tmp_path):
     program = "import os, wildgate; network = wildgate.Network.start(validators=4); os.kill(os.getpid(), 9)"
     environment = os.environ | {"TMPDIR": str(tmp_path), "WILDGATE_BINARY": str(BINARY)}

@@ -8,7 +8,7 @@ use rustix::process::{
     Pid, Signal, WaitId, WaitIdOptions, WaitOptions, getpid, kill_process, set_child_subreaper, waitid,
     waitpid,
 };
-use wildgate_control::supervisor_process::{is_supervisor, list_processes};
+use wildgate_control::supervisor_process::{has_own_proc_mount, is_supervisor, list_processes};
 
 /// For the supervisor of a network that the command has started, which removes its temporary directory or its Nomad job.
 const SUPERVISOR_EXIT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -35,8 +35,7 @@ impl Descendants {
     /// Call it before `command` is spawned.
     pub fn track_command(command: &mut Command) -> Self {
         // gVisor and user-mode emulators lack this call.
-        let marker_variable = set_child_subreaper(Some(getpid()))
-            .is_err()
+        let marker_variable = (set_child_subreaper(Some(getpid())).is_err() && has_own_proc_mount())
             .then(|| format!("WILDGATE_RUN_{:016X}", rand::random::<u64>()));
         command.envs(marker_variable.iter().map(|name| (name, "1")));
         Self { marker_variable }

@@ -68,6 +68,8 @@ pub struct LaunchOptions {
     pub cores: Vec<usize>,
     /// Whether the network must survive its terminal, after `LaunchedNetwork::detach_supervisor`.
     pub is_detached: bool,
+    /// Whether `machines` keep running without their rendezvous. It has no effect with a temporary directory.
+    pub outlives_rendezvous: bool,
     /// The `wildgate` binary; `None` for the current executable.
     pub executable: Option<PathBuf>,
 }
@@ -108,6 +110,7 @@ pub struct LaunchRequest {
     pub data_dir: DataDir,
     pub is_temporary: bool,
     pub is_detached: bool,
+    pub outlives_rendezvous: bool,
     /// The absolute path of `LaunchOptions::from_dir`.
     pub source: Option<PathBuf>,
     /// The content of the lease whose expiry the launcher has waited for.
@@ -215,6 +218,7 @@ impl LaunchedNetwork {
             data_dir: data_dir.clone(),
             is_temporary: temporary_dir.is_some(),
             is_detached: options.is_detached,
+            outlives_rendezvous: options.outlives_rendezvous && temporary_dir.is_none(),
             source,
             expired_lease: get_expired_lease(),
             scenario,

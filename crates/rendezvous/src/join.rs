@@ -44,7 +44,7 @@ pub struct JoinOptions {
     /// How long to wait for the rendezvous to start
     #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = parse_duration)]
     join_timeout: Duration,
-    /// How long to keep running while the rendezvous is unreachable [default: 1m for a temporary network, otherwise until `wildgate down`]
+    /// How long to keep running while the rendezvous is unreachable [default: until `wildgate down` for the network of `wildgate up`, otherwise 1m]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     orphan_timeout: Option<Duration>,
 }
@@ -66,6 +66,8 @@ struct Machine {
     /// That of the last `Offer`.
     launch_id: Option<u64>,
     has_launched: bool,
+    /// That of the last `Start`.
+    outlives_rendezvous: bool,
     network: Option<LaunchedNetwork>,
     print_notice: fn(String),
 }
@@ -82,6 +84,7 @@ pub async fn join_network(options: JoinOptions, data_dir: &Path, print_notice: f
         channel: None,
         launch_id: None,
         has_launched: false,
+        outlives_rendezvous: false,
         network: None,
         print_notice,
     };
@@ -135,7 +138,7 @@ impl Machine {
                 contact_time = Instant::now();
             }
             let JoinOptions { rendezvous, join_timeout, orphan_timeout, .. } = &self.options;
-            let is_lasting = self.network.is_some() && !self.directory.is_temporary();
+            let is_lasting = self.network.is_some() && self.outlives_rendezvous;
             let orphan_timeout =
                 orphan_timeout.unwrap_or(if is_lasting { Duration::MAX } else { DEFAULT_ORPHAN_TIMEOUT });
             // Before the launch, `down` cannot end this process, and there is no node to keep running.
@@ -195,7 +198,8 @@ impl Machine {
                 }
                 RendezvousMessage::Share(share) => self.directory.install_share(&share, &host)?,
                 RendezvousMessage::FileChunk { path, bytes } => self.directory.append_chunk(path, &bytes)?,
-                RendezvousMessage::Start { awaits_controller, is_replacement } => {
+                RendezvousMessage::Start { awaits_controller, is_replacement, outlives_rendezvous } => {
+                    self.outlives_rendezvous = outlives_rendezvous;
                     self.directory.complete_share(is_replacement)?;
                     next_message = self.launch_supervisor(&host, awaits_controller).await?
                 }

@@ -502,6 +502,7 @@ impl Rendezvous {
                 restored_dir,
                 pending_controller,
                 has_started,
+                outlives_rendezvous: self.request.outlives_rendezvous,
             }),
             descriptor,
         ))

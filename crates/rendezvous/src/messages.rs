@@ -40,7 +40,8 @@ pub(crate) enum RendezvousMessage {
     FileChunk { path: String, bytes: Vec<u8> },
     /// With `awaits_controller`, the machine that becomes the controller starts within `CONTROLLER_START_TIMEOUT`.
     /// With `is_replacement`, the share takes the place of a directory that may have run.
-    Start { awaits_controller: bool, is_replacement: bool },
+    /// With `outlives_rendezvous`, the machine has no default for `--orphan-timeout`.
+    Start { awaits_controller: bool, is_replacement: bool, outlives_rendezvous: bool },
     /// Possible at any time. The machine closes the connection once its processes have exited.
     Stop { failure: Option<String> },
 }

@@ -133,7 +133,7 @@ impl NomadJob {
         let validator_count = u32::from(request.scenario.get_node_count(Role::Validator));
         let validator_count = validator_count.div_ceil(options.split_machine_count().0.try_into()?);
         // A task's data ends with its job, so that of a lasting network must not end with the rendezvous.
-        let orphan_timeout = if request.is_temporary { "1m" } else { "87600h" };
+        let orphan_timeout = if request.outlives_rendezvous { "87600h" } else { "1m" };
         let arguments = [
             "join",
             &format!("--rendezvous={address}"),

@@ -71,6 +71,7 @@ pub(crate) struct RunningNetwork {
     pub pending_controller: watch::Sender<Option<String>>,
     /// Whether the network may have confirmed records, so that each further share replaces a directory.
     pub has_started: AtomicBool,
+    pub outlives_rendezvous: bool,
 }
 
 #[derive(Clone)]
@@ -354,7 +355,11 @@ impl Server {
                     network.pending_controller.send_replace(None);
                 }
                 let awaits_controller = network.pending_controller.borrow().is_some();
-                RendezvousMessage::Start { awaits_controller, is_replacement }
+                RendezvousMessage::Start {
+                    awaits_controller,
+                    is_replacement,
+                    outlives_rendezvous: network.outlives_rendezvous,
+                }
             }
             ServerPhase::Stopping { failure } => RendezvousMessage::Stop { failure },
         };

@@ -49,7 +49,12 @@ pub async fn run_up(arguments: Arguments) -> Result<ExitCode> {
     };
     tokio::pin!(wait_for_stop);
     let data_dir = (!temporary).then(|| data_dir.get_path().into());
-    let options = LaunchOptions { host, is_detached: detach, ..launch.create_options(data_dir) };
+    let options = LaunchOptions {
+        host,
+        is_detached: detach,
+        outlives_rendezvous: !exit_on_stdin_close,
+        ..launch.create_options(data_dir)
+    };
     let Ok(mut network) = LaunchedNetwork::start_with_interruption(options, &mut wait_for_stop).await? else {
         anyhow::bail!("interrupted before the network was ready");
     };

@@ -24,6 +24,7 @@ mod lifecycle;
 mod live_findings;
 mod load;
 mod machines;
+mod nested_networks;
 mod priorities;
 mod process_limit;
 mod random_faults;
