@@ -8,14 +8,16 @@ import urllib3
 from wildgate import Client, Network
 
 
-def test_findings_are_listed_by_key(wildgate_network: Network) -> None:
+def test_findings_are_listed_by_key() -> None:
+    """On the shared network, a proof that another test has read would make this finding only suspected."""
     key = "findings/1 & 2"
-    with closing(Client(wildgate_network.read_descriptor()["validators"][0]["url"])) as validator:
-        assert list(validator.read_records(key=key)) == []
-    (finding,) = wildgate_network.list_findings("findings/1 & *")
-    assert (finding["name"], finding["key"]) == ("unverified_read", key)
-    assert finding in wildgate_network.list_findings()
-    assert wildgate_network.list_findings("findings/1") == []
+    with Network.start(validators=4) as network:
+        with closing(Client(network.read_descriptor()["validators"][0]["url"])) as validator:
+            assert list(validator.read_records(key=key)) == []
+        (finding,) = network.list_findings("findings/1 & *")
+        assert (finding["name"], finding["key"]) == ("unverified_read", key)
+        assert finding in network.list_findings()
+        assert network.list_findings("findings/1") == []
 
 
 def test_suspected_findings_have_their_open_fact(wildgate_network: Network) -> None:
