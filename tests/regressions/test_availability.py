@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.conditions import require_setup, wait_until
-from harness.fleet import Fleet, wait_for_exits
+from harness.fleet import TOKEN_VARIABLE, Fleet, wait_for_exits
 from harness.injection import inject_into_calls
 from harness.processes import is_stopped, kill_at_exit, send_signal
 from harness.records import BET
@@ -85,6 +85,21 @@ def test_lost_rendezvous_stops_a_lasting_network(stack, tmp_path):
     launch.kill_processes()
     has_stopped = wait_for_exits([joins[0].process.pid], 2 * DEFAULT_ORPHAN_TIMEOUT_S)
     assert not has_stopped, "the machines stop without their rendezvous"
+    network.save_values([0])
+    network.assert_command("down")
+    assert [join.wait_for_exit() for join in joins] == [0, 0]
+
+
+def test_lasting_network_ignores_another_rendezvous_at_its_address(stack, tmp_path):
+    fleet = Fleet(stack, tmp_path)
+    joins = fleet.join_machines(2)
+    launch = fleet.start_launch("up", 2, "--validators", 4, "--data-dir", tmp_path / "net")
+    network = launch.read_network()
+    launch.kill_processes()
+    fleet.environment = {TOKEN_VARIABLE: "another-join-token"}
+    other_launch = fleet.start_launch("run", 2, "--validators", 4, "--join-timeout", "10s")
+    require_setup(other_launch.wait_for_exit() == 1, other_launch.read_errors())
+    assert [join.process.poll() for join in joins] == [None, None], joins[0].read_errors()
     network.save_values([0])
     network.assert_command("down")
     assert [join.wait_for_exit() for join in joins] == [0, 0]

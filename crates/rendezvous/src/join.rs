@@ -27,6 +27,8 @@ use crate::server::HANDSHAKE_TIMEOUT;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const DEFAULT_ORPHAN_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// After a failed handshake, because each wrong token delays the other handshakes of that rendezvous.
+const HANDSHAKE_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// After `wildgate down` has stopped the supervisor, a `Stop` within this time shows that it has stopped all machines.
 const STOP_MESSAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -128,9 +130,13 @@ impl Machine {
     async fn follow_rendezvous(&mut self) -> Result<ExitCause> {
         let mut contact_time = Instant::now();
         loop {
-            let error = match self.run_session().await.map_err(anyhow::Error::downcast) {
+            let result = self.run_session().await.map_err(anyhow::Error::downcast);
+            let is_lasting = self.network.is_some() && self.outlives_rendezvous;
+            let (error, retry_delay) = match result {
                 Ok(cause) => return Ok(cause),
-                Err(Ok(ChannelError::Connection(error))) => error,
+                Err(Ok(error @ ChannelError::Connection(_))) => (error, RETRY_DELAY),
+                // Any program can have taken the port of a lost rendezvous.
+                Err(Ok(error)) if is_lasting => (error, HANDSHAKE_RETRY_DELAY),
                 Err(Ok(error)) => bail!("cannot join the rendezvous at {}: {error}", self.options.rendezvous),
                 Err(Err(error)) => return Err(error),
             };
@@ -138,7 +144,6 @@ impl Machine {
                 contact_time = Instant::now();
             }
             let JoinOptions { rendezvous, join_timeout, orphan_timeout, .. } = &self.options;
-            let is_lasting = self.network.is_some() && self.outlives_rendezvous;
             let orphan_timeout =
                 orphan_timeout.unwrap_or(if is_lasting { Duration::MAX } else { DEFAULT_ORPHAN_TIMEOUT });
             // Before the launch, `down` cannot end this process, and there is no node to keep running.
@@ -152,12 +157,12 @@ impl Machine {
                 "the rendezvous at {rendezvous} has been unreachable for {duration:?}: {error}"
             );
             if let Some(network) = &mut self.network {
-                if let Ok(result) = timeout(RETRY_DELAY, network.wait_for_exit()).await {
+                if let Ok(result) = timeout(retry_delay, network.wait_for_exit()).await {
                     self.network = None;
                     return result.map(|()| ExitCause::MachineStopped);
                 }
             } else {
-                sleep(RETRY_DELAY).await;
+                sleep(retry_delay).await;
             }
         }
     }
