@@ -46,6 +46,8 @@ fn consumers_the_dashboard_and_other_reads_hide_no_finding() {
     for validator in &descriptor.validators {
         get_json(&format!("{}/v1/records?from=2", validator.url));
     }
+    // A crash counts from the gateway's last heartbeat, so the wipe below must not follow the time for a retry closely.
+    std::thread::sleep(DECISION_TIME);
     // It reads the whole log back.
     network.run_successfully(&["bench", "--duration", "1s", "--rate", "200", "--readers"]);
     let list = list_findings(network, &[]);
