@@ -16,3 +16,17 @@ Others touch the path of each write. Their authors timed them only on a busy mac
 
 The log is about 1% larger. Two of the three runs show no other cost. The third used a third more CPU time on 4 cores, for a cause that was not examined;
 each run had its own seed. Three runs cannot exclude a p99 that is a few milliseconds higher.
+
+## With the fixes of liveness and the verdicts
+
+These add heartbeats, a response header and work in the checker. `bench --scenario hostile --duration 30s` ran alternately against 0.5.0 on the same kind of machine. The new commit was `e5e179f3`.
+
+| Case | 0.5.0 | With the fixes |
+|---|---|---|
+| 4 cores, on a disk: p99 (ms) | 95, 58, 89 | 80, 80, 63 |
+| The same: leader turns | 33, 30, 37 | 35, 39, 29 |
+| 1 core, on a disk: p99 (ms) | 214, 228, 209 | 371, 554, 239 |
+| 1 core, on tmpfs, 24 runs: median and highest p99 (ms) | 214; 367 | 213; 550 |
+
+The third row looked like a regression, but each run had its own seed and only 7 to 9 leader turns. The last row therefore has seeds 1 to 8 three times, eight networks at a time on separate cores.
+Its medians are equal, and every run above 230 ms had a failed view. The two worst runs of all are the new commit's, so a longer failed view in rare cases is not excluded.
