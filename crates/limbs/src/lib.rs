@@ -6,6 +6,7 @@
 mod lanes;
 
 use std::arch::is_x86_feature_detected;
+use std::sync::LazyLock;
 
 pub const LANE_COUNT: usize = 8;
 pub const LIMB_BITS: usize = 52;
@@ -14,6 +15,15 @@ pub const LIMB_MASK: u64 = (1 << LIMB_BITS) - 1;
 /// For each lane of a result, the lane of an operand that it takes.
 pub type Sources = [i64; LANE_COUNT];
 
+/// False if `WILDGATE_DISABLE_AVX512` is set. That gains nothing: it lets a CPU with AVX-512 test and time the code
+/// that other CPUs run. See `journal/scalar-curve.md`.
+#[inline]
+pub fn is_avx512_enabled() -> bool {
+    static IS_ENABLED: LazyLock<bool> =
+        LazyLock::new(|| std::env::var_os("WILDGATE_DISABLE_AVX512").is_none());
+    *IS_ENABLED
+}
+
 /// Exists only if the CPU has the instructions.
 #[derive(Clone, Copy)]
 pub struct VectorUnit(());
@@ -21,7 +31,8 @@ pub struct VectorUnit(());
 impl VectorUnit {
     #[inline]
     pub fn detect_support() -> Option<Self> {
-        (is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512dq")).then_some(Self(()))
+        let is_supported = is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512dq");
+        (is_supported && is_avx512_enabled()).then_some(Self(()))
     }
 }
 

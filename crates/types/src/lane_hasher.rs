@@ -210,7 +210,9 @@ mod avx512 {
     const MAJORITY: i32 = 0xe8;
 
     pub fn is_fastest(message_count: usize) -> bool {
-        message_count >= MIN_MESSAGE_COUNT && is_x86_feature_detected!("avx512bw")
+        message_count >= MIN_MESSAGE_COUNT
+            && is_x86_feature_detected!("avx512bw")
+            && wildgate_limbs::is_avx512_enabled()
     }
 
     /// The big-endian words of block `index`, each with one lane per message.
