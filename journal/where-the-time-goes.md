@@ -132,3 +132,38 @@ In this run the p99 is 3.5 times its limit on one core, and 1.6 times on four. [
 - **On 4 cores, failed turns are 72% of the slowest 1%.** The best windows of 5 s have a p99 of about 60 ms. [A probe that waits for a measured round](probes-in-timely-rounds.md) gained in the simulator, and is not finished.
 - **Three behaviors cost more than in 0.4.0:** `hide_block`, `split_views` and `invalid_signatures`. The cause of the difference is not measured.
 - **32 networks on one disk did not improve,** and the worst of them got worse. [The disk's flushes](many-networks.md#the-disk) are the known limit.
+
+## After the fixes of losses and wrong answers
+
+One run of 60 s with seed 84 and the two cases side by side, on a 32-core EPYC virtual machine whose other cores were compiling. The build is `c5d2634a`, with `WILDGATE_DISABLE_AVX512` set.
+
+| | One core | 4 cores, with readers |
+|---|---|---|
+| **p50; p99** | **183; 1,302** | **49; 98** |
+| The product's block: CPU time of the validators, with the timing lines; interval | 46.7; 82 | 40.2; 20 |
+| Cores used; of which the gateway | 0.79; 0.20 | 2.53; 0.39 |
+| Leader turns; timeout certificates | 18; 7 | 61; 13 |
+| **A record:** the middle fifth; the slowest 1% | | |
+| Waiting for the seal | 53; 100 | 11; 14 |
+| Sealing | 4; 30 | 1; 2 |
+| Waiting for the proposal | 3; **1,147** | 2; **36** |
+| First round of votes | 30; 94 | 9; **26** |
+| Waiting for the next proposal | 51; 0 | 10; 9 |
+| Second round of votes | 30; 73 | 9; 22 |
+| The leader's report and the gateway's check | 5; 17 | 3; 11 |
+| The slowest 1% met: a failed turn; a slow leader; voters' checks; an epoch's end | 100%; 0; 0; 0 | 69%; 13%; 15%; 3% |
+| **A round:** half, 90% and the last of the honest voters, in the median block | 21, 26, 34 | 5.0, 7.7, 8.5 |
+| The same in the p99 block | 112, 257, 535 | 15, 24, 34 |
+| **A vote** of the first 90%: computing; sending; on disk | 0.19; 0.03; 0.37 | 0.17; 0.03; 0.42 |
+| Waiting for a core; for the leader's send | 22.5; 2.1 | 3.7; 0.9 |
+| The last 10% waited for a core | 38.0 | 7.5 |
+| **The launch:** half, 90% and the last have voted | 1,530, 5,716, 7,201 | 430, 525, 537 |
+
+On one core, the windows of 5 s had a p99 of 489, 459, 601, 205, 208, 210, 211, 233, 431, 1,754, 1,337 and 420 ms. The beacon was down from 15 to 45 s.
+Without timing lines, `game` with seed 85 had a p99 of 356 ms at 37.9 ms per block, and `mixed` with seed 86 had 256 ms at 33.0 ms.
+
+So the order of work is:
+
+- **The tail on one core:** the end of the beacon's outage, which also meets the first sealing, and the failed turns that follow such a burst.
+- **The tail on 4 cores:** failed turns, and the voters' checks after them.
+- **The typical record** waits for the interval for over half of its time, and voters wait for a core for 90% of theirs. Only less CPU time per block, in the validators and the gateway, shortens both.
