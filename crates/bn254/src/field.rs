@@ -183,6 +183,10 @@ pub fn compute_inverse_roots(elements: &[Fq]) -> Vec<Fq> {
     if let Some(unit) = wildgate_limbs::VectorUnit::detect_support().filter(|_| elements.len() > 1) {
         return crate::vector::compute_inverse_roots(unit, elements);
     }
+    #[cfg(target_arch = "x86_64")]
+    if let Some(unit) = crate::avx2::Avx2Unit::detect_support().filter(|_| elements.len() > 2) {
+        return unit.compute_inverse_roots(elements);
+    }
     compute_portable_inverse_roots(elements)
 }
 

@@ -1,8 +1,8 @@
 //! What one signer of a message can compute for all others. They verify every part of it, so its sender is not trusted.
 //!
 //! A signature is 128 dependent doublings of the hashed point. With every 16th multiple given, each lane of the vector
-//! code does 16 of them, and must arrive at the next lane's start. The scalar code uses only the
-//! roots. See `journal/cost-of-a-vote.md`.
+//! code does 16 of them, and must arrive at the next lane's start. The AVX2 code uses every 32nd
+//! multiple, and the scalar code only the roots. See `journal/cost-of-a-vote.md`.
 //!
 //! A hint is big-endian field elements: `x` and `y` of those multiples, and then one root per candidate for the hashed
 //! point's `x`. That is a square root of `-(x^3 + 3)` for each that is not on the curve, and at last one of `y`.

@@ -28,7 +28,7 @@ impl RecodedScalar {
     /// Each pair of digits is 0, or the sixth root of unity `±1`, `±LAMBDA` or `±(1 + LAMBDA)`, whose product with a point
     /// costs no addition. Either sign would do, so the one is chosen after which the next pair is 0, if there is one.
     #[cfg(target_arch = "x86_64")]
-    fn with_units(halves: [(bool, Fr); 2]) -> Self {
+    pub fn with_units(halves: [(bool, Fr); 2]) -> Self {
         let signs = halves.map(|(is_positive, _)| if is_positive { 1 } else { -1 });
         let mut magnitudes = halves.map(|(_, half)| half.into_bigint());
         // What remains of each half is its signed magnitude plus its carry, which is from -2 to 2.
@@ -111,6 +111,12 @@ impl RecodedScalar {
         product.z *= common_z;
         product
     }
+}
+
+/// A non-zero pair of [`RecodedScalar::with_units`], as a power of `LAMBDA` and a sign. `1 + LAMBDA` is `-LAMBDA^2`.
+#[cfg(target_arch = "x86_64")]
+pub fn decode_unit([first, second]: [i8; 2]) -> (u8, i8) {
+    ((second.abs() + first * second) as u8, first + second - 3 * first * second.abs())
 }
 
 /// In Jacobian coordinates. With `l = 3x^2 / 2`, the double is `(l^2 - 2xy^2, l (xy^2 - x') - y^4, yz)`.

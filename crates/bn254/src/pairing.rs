@@ -40,6 +40,18 @@ impl CyclotomicGroup for ScalarGroup {
     }
 }
 
+/// The points whose lines end a Miller loop: the image of `key` under the Frobenius endomorphism of the twisted curve,
+/// and the negated image of that.
+#[cfg(target_arch = "x86_64")]
+pub fn list_frobenius_images(key: G2Affine) -> [G2Affine; 2] {
+    let apply_frobenius = |point: G2Affine| {
+        let x = point.x.frobenius_map(1) * PairingConfig::TWIST_MUL_BY_Q_X;
+        G2Affine::new_unchecked(x, point.y.frobenius_map(1) * PairingConfig::TWIST_MUL_BY_Q_Y)
+    };
+    let image = apply_frobenius(key);
+    [image, -apply_frobenius(image)]
+}
+
 fn prepare_lines(key: G2Affine) -> Cow<'static, G2Prepared> {
     if key == -G2Affine::generator() {
         Cow::Borrowed(&NEGATED_GENERATOR_LINES)

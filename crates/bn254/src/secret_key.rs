@@ -22,15 +22,21 @@ static GENERATOR_TABLE: LazyLock<BatchMulPreprocessing<G2Projective>> =
 pub struct SigningKey {
     scalar: Fr,
     digits: RecodedScalar,
+    /// For the multiples in a hint.
+    #[cfg(target_arch = "x86_64")]
+    unit_digits: RecodedScalar,
 }
 
 impl SigningKey {
     /// Reduces the big-endian number in `bytes` by the group order; `None` if that gives 0.
     pub fn decode_bytes(bytes: &[u8; 32]) -> Option<Self> {
         let scalar = Some(Fr::from_be_bytes_mod_order(bytes)).filter(|scalar| *scalar != Fr::ZERO)?;
+        let halves = g1::Config::scalar_decomposition(scalar).into();
         Some(Self {
             scalar,
-            digits: RecodedScalar::from_halves(g1::Config::scalar_decomposition(scalar).into()),
+            digits: RecodedScalar::from_halves(halves),
+            #[cfg(target_arch = "x86_64")]
+            unit_digits: RecodedScalar::with_units(halves),
         })
     }
 
@@ -38,8 +44,8 @@ impl SigningKey {
         PublicKey(GENERATOR_TABLE.batch_mul(&[self.scalar])[0])
     }
 
-    /// The result of [`Self::sign_message`], whatever `hint` is. A valid one saves two fifths of the time in the vector code
-    /// and a fifth in the scalar code, and an invalid one can add a half.
+    /// The result of [`Self::sign_message`], whatever `hint` is. A valid one saves two fifths of the time or more with
+    /// vector instructions and a fifth without, and an invalid one can add a half.
     pub fn sign_with_hint(&self, message: &[u8], dst: &[u8], hint: &[u8]) -> Signature {
         self.try_hint(message, dst, hint).unwrap_or_else(|| self.sign_message(message, dst))
     }
@@ -49,8 +55,13 @@ impl SigningKey {
         #[cfg(target_arch = "x86_64")]
         if let Some(unit) = wildgate_limbs::VectorUnit::detect_support() {
             let multiples = crate::hint::decode_multiples(point, hint)?;
-            return crate::vector::multiply_from_multiples(unit, self.digits.get_digits(), &multiples)
+            return crate::vector::multiply_from_multiples(unit, self.unit_digits.get_digits(), &multiples)
                 .map(Signature);
+        }
+        #[cfg(target_arch = "x86_64")]
+        if let Some(unit) = crate::avx2::Avx2Unit::detect_support() {
+            let multiples = crate::hint::decode_multiples(point, hint)?;
+            return unit.multiply_from_multiples(self.unit_digits.get_digits(), &multiples).map(Signature);
         }
         Some(Signature(self.digits.multiply_portably(point).into_affine()))
     }

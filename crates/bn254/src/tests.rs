@@ -27,6 +27,19 @@ pub fn generate_element() -> impl Strategy<Value = ark_bn254::Fq> {
     })
 }
 
+/// Returns `unit`. The test harness has no skip at run time, and hides what a passing test prints with `eprintln!`.
+#[cfg(target_arch = "x86_64")]
+pub fn report_skip<Unit>(unit: Option<Unit>, instructions: &str) -> Option<Unit> {
+    use std::io::Write;
+    thread_local!(static IS_REPORTED: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+    if unit.is_none() && !IS_REPORTED.replace(true) {
+        let test_name = std::thread::current().name().unwrap_or_default().to_owned();
+        let line = format!("skipped: {test_name}, because this CPU has no {instructions}\n");
+        std::io::stderr().write_all(line.as_bytes()).unwrap();
+    }
+    unit
+}
+
 fn convert_fq12(element: ark_bn254::Fq12) -> Fq12 {
     Fq12::from_base_prime_field_elems(element.to_base_prime_field_elements().map(convert_fq)).unwrap()
 }

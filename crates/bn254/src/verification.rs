@@ -107,6 +107,10 @@ pub fn verify_statements(statements: &[Statement], dst: &[u8]) -> bool {
     if let Some(unit) = wildgate_limbs::VectorUnit::detect_support() {
         return crate::vector::compute_pairings(unit, &pairs) == Some(Fq12::ONE);
     }
+    #[cfg(target_arch = "x86_64")]
+    if let Some(unit) = crate::avx2::Avx2Unit::detect_support() {
+        return unit.compute_pairings(&pairs) == Some(Fq12::ONE);
+    }
     compute_portable_pairings(&pairs) == Some(Fq12::ONE)
 }
 

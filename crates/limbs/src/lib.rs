@@ -38,7 +38,7 @@ impl VectorUnit {
 
 /// The 64 bits of a number from `offset` on, where each of its `digits` has `width` bits.
 #[inline(always)]
-const fn read_bits(digits: &[u64], width: usize, offset: usize) -> u64 {
+pub const fn read_bits(digits: &[u64], width: usize, offset: usize) -> u64 {
     let (mut bits, mut index) = (digits[offset / width] >> (offset % width), offset / width + 1);
     while index < digits.len() && index * width < offset + 64 {
         bits |= digits[index] << (index * width - offset);

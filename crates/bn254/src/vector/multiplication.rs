@@ -12,6 +12,7 @@ use super::lanes::{Lanes, WideSum, sum_products};
 use crate::curve::{CUBE_ROOT, G1Affine, G1Projective};
 use crate::field::{Fq, INVERSE_ROOT_EXPONENT};
 use crate::hint::{DOUBLING_COUNT, MULTIPLE_COUNT, Multiples};
+use crate::multiplication::decode_unit;
 
 /// The lanes of the point that is doubled. `W` is `3b * Z`, which takes the product by `b` out of the chain.
 const X: i64 = 0;
@@ -124,10 +125,8 @@ impl Accumulator {
         for (pending, (vector, source)) in self.pending.0.iter_mut().zip(coordinates) {
             pending.copy_lanes(1 << lane, vector, source);
         }
-        // `1 + LAMBDA` is `-LAMBDA^2`.
-        let [first, second] = digits.map(i64::from);
-        self.powers[lane] = second.abs() + first * second;
-        self.signs[lane] = first + second - 3 * first * second.abs();
+        let (power, sign) = decode_unit(digits);
+        (self.powers[lane], self.signs[lane]) = (power.into(), sign.into());
         self.pending_count += 1;
         if self.pending_count == LANE_COUNT {
             self.add_pending();

@@ -6,6 +6,7 @@ use ark_ff::{AdditiveGroup, Field};
 
 use super::tower::{ComplexLanes, Fq12Lanes};
 use crate::curve::{Fq2, Fq12, G1Affine, G2Affine, G2Config, PairingConfig};
+use crate::pairing::list_frobenius_images;
 
 /// The lanes of a multiple of the key, in homogeneous coordinates. `W` is `3b * Z`.
 const X: i64 = 0;
@@ -123,12 +124,6 @@ impl Pair {
     }
 }
 
-/// The Frobenius endomorphism of the twisted curve.
-fn apply_frobenius(point: G2Affine) -> G2Affine {
-    let x = point.x.frobenius_map(1) * PairingConfig::TWIST_MUL_BY_Q_X;
-    G2Affine::new_unchecked(x, point.y.frobenius_map(1) * PairingConfig::TWIST_MUL_BY_Q_Y)
-}
-
 #[target_feature(enable = "avx512ifma,avx512dq")]
 fn run_miller_loop(points: &[(G1Affine, G2Affine)]) -> Fq12Lanes {
     let mut pairs: Vec<_> = points.iter().map(|&(point, key)| Pair::new(point, key)).collect();
@@ -144,7 +139,7 @@ fn run_miller_loop(points: &[(G1Affine, G2Affine)]) -> Fq12Lanes {
         }
     }
     for (pair, &(point, key)) in pairs.iter_mut().zip(points) {
-        for image in [apply_frobenius(key), -apply_frobenius(apply_frobenius(key))] {
+        for image in list_frobenius_images(key) {
             product = product.multiply_by_line(&pair.add_key(&load_constants(point, image)));
         }
     }

@@ -1,8 +1,5 @@
 //! Compares the vector code with the portable code. A CPU without the instructions never runs it, and skips these.
 
-use std::cell::Cell;
-use std::io::Write;
-
 use ark_bn254::Fr;
 use ark_ec::{AffineRepr, CurveGroup};
 use proptest::prelude::*;
@@ -15,18 +12,10 @@ use crate::encoding::{ELEMENT_BYTES, decode_element, encode_element};
 use crate::field::{Fq, compute_inverse_root, convert_fq};
 use crate::hint::{MULTIPLE_COUNT, build_signing_hint};
 use crate::pairing::compute_portable_pairings;
-use crate::tests::generate_element;
+use crate::tests::{generate_element, report_skip};
 
-/// The test harness has no skip at run time, and hides what a passing test prints with `eprintln!`.
 fn detect_or_report_skip() -> Option<VectorUnit> {
-    thread_local!(static IS_REPORTED: Cell<bool> = const { Cell::new(false) });
-    let unit = VectorUnit::detect_support();
-    if unit.is_none() && !IS_REPORTED.replace(true) {
-        let test_name = std::thread::current().name().unwrap_or_default().to_owned();
-        let line = format!("skipped: {test_name}, because this CPU has no AVX-512 IFMA\n");
-        std::io::stderr().write_all(line.as_bytes()).unwrap();
-    }
-    unit
+    report_skip(VectorUnit::detect_support(), "AVX-512 IFMA")
 }
 
 #[target_feature(enable = "avx512ifma,avx512dq")]
