@@ -12,7 +12,7 @@ import pytest
 
 import wildgate
 from harness.conditions import require_setup, wait_until
-from harness.connections import build_write_head, parse_address, read_message
+from harness.connections import build_write_head, open_connection, parse_address, read_message
 from harness.processes import send_signal
 from harness.records import BET, build_bet
 
@@ -228,3 +228,53 @@ def test_held_write_is_not_saved_after_the_former_holder_has_refused_its_retry(s
     assert read_message(stack.enter_context(connection.makefile("rb")))[9:12] in (b"503", b"504")
     network.retry_write(index=1).require_body()
     assert network.get_status(index=1)["record_count"] == 2
+
+
+def start_attempt(stack, network, index):
+    """Sends `BODY` with the key `bet`, and returns the stream of its response."""
+    connection = stack.enter_context(socket.create_connection(parse_address(network.get_url(index=index)), 60))
+    connection.sendall(build_write_head(BODY, "Idempotency-Key: bet\r\n") + BODY)
+    return stack.enter_context(connection.makefile("rb"))
+
+
+def test_forwarded_attempt_that_was_saved_and_removed_is_not_refused(stack, start_network):
+    """Gateway 1 gets no answer of the holder, and is paused until `retain` has removed the record."""
+    network = start_network(f"gateways = 2\n{SCENARIO}")
+    network.save_records(key="first", index=1)
+    pause_id, pid = network.inject_fault("pause", validators=[0, 1]), network.get_pid(index=1)
+    stream = start_attempt(stack, network, 1)
+    # No interface shows that the batch has left the holder.
+    time.sleep(0.3)
+    send_signal([pid], signal.SIGSTOP)
+    stack.callback(send_signal, [pid], signal.SIGCONT)
+    crash_id = network.inject_fault("gateway_crash", gateways=[0])
+    network.end_fault(pause_id)
+    has_record = wait_until(lambda: network.get_status(role="validators", index=3)["record_count"] == 2, 10)
+    require_setup(has_record, "the holder has crashed before it sent the batch")
+    network.end_fault(crash_id)
+    remove_position(network, 1)
+    network.restart_gateway(gateways=[0], disk="wipe")
+    assert_expired(send_retry(network, "bet"))
+    send_signal([pid], signal.SIGCONT)
+    # A gateway whose log ends below the floor restarts, which may close the connection first.
+    assert read_message(stream)[9:12] in (b"504", b"")
+
+
+def test_held_write_is_not_saved_after_a_replaced_holder_has_refused_its_retry(stack, start_network):
+    """Gateway 0 reads the retry before the lease fence of gateway 1."""
+    network = start_network('gateways = 2\nretain = "1GB"\nretry_window = "1s"\n')
+    network.retry_write().require_body()
+    fault_id, pid = network.inject_fault("hold_write", gateways=[1], key=BET["key"]), network.get_pid()
+    connection = stack.enter_context(open_connection(network.get_url()))
+    connection.request("GET", "/v1/status")
+    connection.getresponse().read()
+    send_signal([pid], signal.SIGSTOP)
+    stack.callback(send_signal, [pid], signal.SIGCONT)
+    network.retry_write([{**BET, "key": "other"}], index=1).require_body()
+    first_stream = start_attempt(stack, network, 1)
+    time.sleep(1.1)
+    connection.sock.sendall(build_write_head(BODY, "Idempotency-Key: bet\r\nWildgate-Retry-Age: 1100\r\n") + BODY)
+    send_signal([pid], signal.SIGCONT)
+    retry_status = read_message(stack.enter_context(connection.sock.makefile("rb")))[9:12]
+    network.end_fault(fault_id)
+    assert (retry_status, read_message(first_stream)[9:12]) in [(b"422", b"503"), (b"503", b"200")]

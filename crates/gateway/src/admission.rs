@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use wildgate_api::{Problem, ProblemCode};
+use wildgate_api::Problem;
 use wildgate_client::{Client, LeaseState, RoundHold, WriteError};
 use wildgate_node::get_unix_time_ms;
 use wildgate_payload::{Record, RecordError, Request, parse_request_body};
@@ -257,10 +257,7 @@ impl WriteAdmitter {
             },
         );
         admission.or_else(|refusal| match (refusal, lookup_generation.filter(|_| self.router.is_some())) {
-            (Refusal::Other(problem), Some(generation))
-                if matches!(problem.status, 400 | 413 | 422)
-                    && problem.code != Some(ProblemCode::RetryWindowExpired) =>
-            {
+            (Refusal::Other(problem), Some(generation)) if matches!(problem.status, 400 | 413 | 422) => {
                 self.confirm_refusal(problem, generation)
             }
             (refusal, _) => refusal

@@ -1,4 +1,7 @@
 //! Refuses an attempt whose key may have been saved and then forgotten, which only happens with `retain`.
+//!
+//! An attempt has one deadline, the end of its write's retry window, and is refused if a `KeyHorizon` is later.
+//! So none is admitted after its key was forgotten, or after a later attempt of its write has got 422.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -12,7 +15,7 @@ use wildgate_types::Retention;
 
 const RETRY_AGE_HEADER: &str = "wildgate-retry-age";
 
-/// At `time_us`, each key that the gateway has forgotten was older than `retry_window_s` and its margin.
+/// At `time_us`, the gateway may have forgotten, or refused with 422, any write that was older than `retry_window_s`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct KeyHorizon {
     pub time_us: u64,
@@ -47,10 +50,16 @@ impl AttemptAge {
         })
     }
 
-    /// Call it after a lookup has not found the key. `retry_window_s` is the one in force.
-    ///
-    /// Once an attempt has got 422, no earlier one passes, so a read of the log then shows the write's outcome.
-    /// No gateway has answered 422 for an age after `last_refusal_us`, which this updates.
+    /// Without a stated age, the attempt may be the last one of the window. Its key then lasts for the margin.
+    fn is_expired_at(self, horizon: KeyHorizon) -> bool {
+        let window = Duration::from_secs(horizon.retry_window_s.into());
+        let default_age = window.saturating_sub(Retention::compute_retry_margin(window));
+        let age = self.retry_age_ms.map_or(default_age, Duration::from_millis);
+        Duration::from_micros(horizon.time_us) + age > Duration::from_micros(self.arrival_us) + window
+    }
+
+    /// Call it after a lookup has not found the key. `retry_window_s` is the one in force, and `horizon` that of the
+    /// forgotten keys. No gateway has answered 422 for an age after `last_refusal_us`, which this updates.
     pub fn check_new_key(
         self,
         now_us: u64,
@@ -58,35 +67,21 @@ impl AttemptAge {
         retry_window_s: Option<u32>,
         horizon: Option<KeyHorizon>,
     ) -> Result<(), Problem> {
-        let convert_window = |window_s: u32| Duration::from_secs(window_s.into());
-        let retry_age = self.retry_age_ms.map(Duration::from_millis);
-        let is_beyond_horizon = horizon.is_some_and(|horizon| {
-            let window = convert_window(horizon.retry_window_s);
-            // An attempt without the header may be the last one of the window.
-            Duration::from_micros(horizon.time_us) + retry_age.unwrap_or(window)
-                > Duration::from_micros(self.arrival_us) + window + Retention::compute_retry_margin(window)
-        });
-        let exceeds_window = |age| retry_window_s.is_some_and(|limit| age > convert_window(limit));
-        let wait = Duration::from_micros(now_us.saturating_sub(self.arrival_us));
-        let precedes_refusal = self.arrival_us <= last_refusal_us.load(Ordering::Relaxed);
-        match retry_age {
-            Some(age) if is_beyond_horizon || exceeds_window(age) => {
-                last_refusal_us.fetch_max(now_us, Ordering::Relaxed);
-                Err(create_expired_key(format!(
-                    "the first attempt preceded this one by {} ms, so its key may have expired; read the log to learn whether the write was saved",
-                    age.as_millis()
-                )))
-            }
-            None if is_beyond_horizon => Err(Problem::create_unavailable(
-                "this attempt reached the gateway over a quarter of retry_window_s ago, so its key may have expired",
-            )),
-            _ if precedes_refusal && exceeds_window(retry_age.unwrap_or_default() + wait) => {
-                Err(Problem::create_unavailable(
-                    "retry_window_s has ended while this attempt waited in the gateway",
-                ))
-            }
-            _ => Ok(()),
+        // The arrival counts too, so that the answer to an old retry does not depend on other requests.
+        let time_us = last_refusal_us.load(Ordering::Relaxed).max(self.arrival_us);
+        let refusal_horizon = retry_window_s.map(|retry_window_s| KeyHorizon { time_us, retry_window_s });
+        if !horizon.into_iter().chain(refusal_horizon).any(|horizon| self.is_expired_at(horizon)) {
+            return Ok(());
         }
+        let Some(age_ms) = self.retry_age_ms else {
+            return Err(Problem::create_unavailable(
+                "this attempt reached the gateway over a quarter of retry_window_s ago, so its key may have expired",
+            ));
+        };
+        last_refusal_us.fetch_max(now_us, Ordering::Relaxed);
+        Err(create_expired_key(format!(
+            "the first attempt preceded this one by {age_ms} ms, so its key may have expired; read the log to learn whether the write was saved"
+        )))
     }
 }
 
@@ -132,12 +127,71 @@ mod tests {
     }
 
     #[test]
-    fn wait_beyond_the_window_is_refused_only_if_a_refusal_has_followed_the_arrival() {
-        let attempt = AttemptAge { arrival_us: 10, retry_age_ms: None };
-        let is_admitted = |last_refusal_us: u64| {
-            attempt.check_new_key(9_000_000, &last_refusal_us.into(), Some(1), None).is_ok()
-        };
-        assert_eq!([9, 10, 11].map(is_admitted), [true, false, false]);
+    fn wait_is_refused_only_if_a_refusal_has_followed_its_deadline() {
+        for (retry_age_ms, deadline_us) in [(None, 2_000_010), (Some(3_000), 5_000_010)] {
+            let attempt = AttemptAge { arrival_us: 10, retry_age_ms };
+            let is_admitted = |last_refusal_us: u64| {
+                attempt.check_new_key(90_000_000, &last_refusal_us.into(), Some(8), None).is_ok()
+            };
+            assert_eq!([9, deadline_us, deadline_us + 1].map(is_admitted), [true, true, false]);
+        }
+    }
+
+    /// The attempts of 50 writes are decided in any order, among removals of keys and takeovers of the lease.
+    #[test]
+    fn write_is_never_admitted_after_its_refusal_or_its_forgotten_key() {
+        let mut outcome_counts = [0; 3];
+        for seed in 0..400 {
+            let mut rng = StdRng::seed_from_u64(seed);
+            let window_s: u32 = rng.random_range(1..12);
+            let window = Duration::from_secs(window_s.into());
+            let (window_ms, margin_ms) =
+                (window.as_millis() as u64, Retention::compute_retry_margin(window).as_millis() as u64);
+            let first_times_ms = Vec::from_iter((0..50).map(|_| rng.random_range(0..10 * window_ms)));
+            let mut decisions = Vec::new();
+            for (write_index, first_time_ms) in first_times_ms.iter().enumerate() {
+                let states_age = rng.random_bool(0.7);
+                for attempt_index in 0..4 {
+                    let max_age_ms = if states_age { 2 * window_ms } else { window_ms };
+                    // The gateway does not see the time that a first attempt spends in a proxy.
+                    let max_transit_ms = window_ms - margin_ms;
+                    let age_ms =
+                        rng.random_range(0..=if attempt_index == 0 { max_transit_ms } else { max_age_ms });
+                    let arrival_ms = first_time_ms + age_ms;
+                    let retry_age_ms = (states_age && attempt_index > 0).then_some(age_ms);
+                    let wait_ms = if rng.random() { 0 } else { rng.random_range(0..3 * window_ms) };
+                    let attempt = AttemptAge { arrival_us: arrival_ms * 1_000, retry_age_ms };
+                    decisions.push((arrival_ms + wait_ms, write_index, attempt));
+                }
+            }
+            decisions.sort_by_key(|(time_ms, ..)| *time_ms);
+            let (last_refusal_us, mut horizon) = (AtomicU64::new(0), None);
+            let (mut is_saved, mut is_refused) = ([false; 50], [false; 50]);
+            for (time_ms, write_index, attempt) in decisions {
+                let now_us = time_ms * 1_000;
+                match rng.random_range(0..50) {
+                    0 => last_refusal_us.store(now_us, Ordering::Relaxed),
+                    1..5 => horizon = Some(KeyHorizon { time_us: now_us, retry_window_s: window_s }),
+                    _ => {}
+                }
+                let expiry_us = (first_times_ms[write_index] + window_ms + margin_ms) * 1_000;
+                if is_saved[write_index] && horizon.is_none_or(|horizon| horizon.time_us <= expiry_us) {
+                    continue;
+                }
+                let result = attempt.check_new_key(now_us, &last_refusal_us, Some(window_s), horizon);
+                let is_timely = now_us == attempt.arrival_us && attempt.retry_age_ms <= Some(window_ms);
+                assert!(result.is_ok() || !is_timely, "seed={seed}: a timely attempt is refused");
+                match result.map_err(|problem| problem.status) {
+                    Ok(()) => {
+                        assert!(!is_saved[write_index] && !is_refused[write_index], "seed={seed}");
+                        (is_saved[write_index], outcome_counts[0]) = (true, outcome_counts[0] + 1);
+                    }
+                    Err(422) => (is_refused[write_index], outcome_counts[1]) = (true, outcome_counts[1] + 1),
+                    Err(_) => outcome_counts[2] += 1,
+                }
+            }
+        }
+        assert!(outcome_counts.iter().all(|count| *count > 1_000), "{outcome_counts:?}");
     }
 
     #[test]

@@ -104,10 +104,8 @@ impl RoutedWrite {
                     .unwrap_or_else(|problem| AttemptResult::Decided(Err(problem))),
             };
             match result {
-                // After these statuses the app takes the write for unsaved, and its draws for unseen.
-                AttemptResult::Decided(Err(problem))
-                    if !may_be_refused && matches!(problem.status, 429 | 503) =>
-                {
+                // After any refusal the app takes the write for unsaved, and its draws for unseen.
+                AttemptResult::Decided(Err(problem)) if !may_be_refused && problem.status != 504 => {
                     return Err(create_unknown_outcome(problem.detail));
                 }
                 AttemptResult::Decided(result) => return result,
