@@ -64,8 +64,8 @@ A model tester found that both of those last costs are bugs in plain use, and th
 
 The id suits this: it stays across `down` and `up`, where heights stay comparable. A new network has another even with the same seed and inode, since its genesis has a random nonce.
 
-What remains, as in 0.5.0: an open `follow_records` resumes at its position in the new log, which is right for a moved network and skips the first records of a new one.
-The first write to a new network still carries the old `seen_height`. A restore that `up` cannot tell from the original keeps its id, and reads wait for the old height.
+An open `follow_records` resumed at its position in the new log, as in 0.5.0. It [now fails with 421](bugs/stream-resumes-in-new-network.md).
+What remains: the first write to a new network still carries the old `seen_height`. A restore that `up` cannot tell from the original keeps its id, and reads wait for the old height.
 
 For [a pinned connection](bugs/reads-stay-on-pinned-connection.md), replacing the connections after each discarded response was rejected: a healthy round-robin balancer causes those for up to 1% of reads,
 and a client that only reads discards nothing. They are replaced with the probe of a stalled gateway instead, at most every 5 s.

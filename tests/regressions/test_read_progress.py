@@ -2,6 +2,8 @@
 
 from urllib.parse import urlsplit
 
+import pytest
+
 import wildgate
 from harness.conditions import require_setup, wait_until
 from harness.connections import open_connection
@@ -65,6 +67,20 @@ def test_client_reads_from_a_new_network_at_its_url(start_network, create_networ
     headers = read_missing_position(url, "draws", 99)
     assert headers["Wildgate-Instance"] == new_network.descriptor["instance_id"]
     assert int(headers["Wildgate-Height"]) < old_height
+
+
+def test_stream_does_not_resume_in_a_new_network_at_its_url(start_network, create_network):
+    old_network = start_network("")
+    old_network.save_values([0])
+    stream = wildgate.Client(url := old_network.get_url(), timeout_s=30).follow_records()
+    next(stream)
+    old_network.stop_nodes()
+    new_network = create_network("new")
+    new_network.start_nodes("--validators", 4, "--port", urlsplit(url).port)
+    new_network.save_values([1, 2])
+    with pytest.raises(wildgate.ApiError) as raised:
+        next(stream)
+    assert raised.value.status == 421
 
 
 def test_client_gets_the_old_reads_of_a_trusted_validator(start_network):

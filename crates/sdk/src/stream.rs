@@ -48,6 +48,7 @@ impl RecordStream {
     }
 
     /// Waits for the next record. Dropping the future loses nothing.
+    /// If another network has taken over the URL, it fails with status 421.
     pub async fn read_record(&mut self) -> Result<SavedRecord, Error> {
         loop {
             if let Some(record) = self.take_buffered_record()? {
@@ -95,6 +96,10 @@ impl RecordStream {
             self.chunk = chunk;
         } else {
             self.response = None;
+            // Only position 0 is the same in every log.
+            if self.next_position > Position(0) && !self.source.instance_id.is_empty() {
+                self.endpoint.instance_id = Some(self.source.instance_id.clone());
+            }
             self.endpoint.pool.leave_server(self.source.server_index);
             self.decoder.clear();
             // A server that ends every stream at once must not cause a busy loop.

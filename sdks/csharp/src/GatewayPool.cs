@@ -96,9 +96,11 @@ internal sealed class GatewayPool(IReadOnlyList<Endpoint> endpoints) : IDisposab
             SendToEachAsync, deadline, $"{method} {endpoints[currentIndex].Url}{path}", cancellationToken, () => errors.Any(Retry.IsAttemptTimeout));
     }
 
-    public Task<(Source Source, HttpResponseMessage Result)> OpenStreamAsync(string path, Deadline deadline, CancellationToken cancellationToken) =>
+    public Task<(Source Source, HttpResponseMessage Result)> OpenStreamAsync(
+        string path, string? expectedInstanceId, Deadline deadline, CancellationToken cancellationToken) =>
         RepeatReadAsync(
-            (endpoint, request, timeout) => endpoint.OpenStreamAsync(request, timeout, cancellationToken), deadline, new(HttpMethod.Get, path), cancellationToken);
+            (endpoint, request, timeout) => endpoint.OpenStreamAsync(request, timeout, cancellationToken),
+            deadline, new(HttpMethod.Get, path, Headers: [("Wildgate-Instance", expectedInstanceId)]), cancellationToken);
 
     public Task<T> GetJsonAsync<T>(string path, Deadline deadline, CancellationToken cancellationToken) => GetJsonAsync<T>(path, null, deadline, cancellationToken);
 

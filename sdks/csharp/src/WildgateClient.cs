@@ -67,21 +67,28 @@ public sealed class WildgateClient : IDisposable
             "heights", new() { FromPosition = fromHeight }, summary => summary.Height, status => status.CommittedHeight + 1, cancellationToken);
 
     /// <summary>Yields records without end. After a lost connection it resumes with no gap and no repeat.</summary>
+    /// <exception cref="ApiException">With status 421: another network has taken over the URL.</exception>
     public async IAsyncEnumerable<SavedRecord> FollowRecordsAsync(
         RecordFilter? filter = null, [EnumeratorCancellation] CancellationToken cancellationToken = default)
     {
         filter ??= new();
         var (position, query) = (filter.FromPosition ?? 0, FormatFilter(filter));
+        string? instanceId = null;
         while (true)
         {
             var path = $"/v1/records/stream?from={position}{query}";
-            var (source, response) = await gateways.OpenStreamAsync(path, new(timeout), cancellationToken).ConfigureAwait(false);
+            var (source, response) = await gateways.OpenStreamAsync(path, instanceId, new(timeout), cancellationToken).ConfigureAwait(false);
             await foreach (var data in EventStream.ReadEventsAsync(response, next => position = Math.Max(position, next), cancellationToken).ConfigureAwait(false))
             {
                 var record = Json.Parse<SavedRecord>(data, path);
                 position = record.Position + 1;
                 gateways.RecordHeight(source, record.Height);
                 yield return record;
+            }
+            // Only position 0 is the same in every log.
+            if (position > 0 && source.InstanceId.Length > 0)
+            {
+                instanceId = source.InstanceId;
             }
             gateways.LeaveGateway(source.Endpoint);
             await Task.Delay(Retry.FirstDelay, cancellationToken).ConfigureAwait(false);

@@ -218,15 +218,17 @@ export class Client {
   /**
    * Yields records until the loop is left, or throws the reason of `signal`.
    * After a lost connection it resumes with no gap and no repeat.
+   * If another network has taken over the URL, it throws an `ApiError` with status 421.
    */
   async *followRecords(
     fromPosition = 0,
     { signal, ...filter }: RecordFilter & { signal?: AbortSignal } = {},
   ): AsyncGenerator<SavedRecord, never> {
+    const headers: Record<string, string> = {};
     for (;;) {
       const path = `/v1/records/stream?from=${fromPosition}${formatFilter(filter)}`;
       const { source, response } = await this.#gateways.retryRequest(
-        (endpoint, timeoutMs) => this.#gateways.sendRead(endpoint, path, timeoutMs, { signal }),
+        (endpoint, timeoutMs) => this.#gateways.sendRead(endpoint, path, timeoutMs, { signal, headers }),
         new Deadline(this.timeoutMs),
         "GET",
         path,
@@ -245,6 +247,8 @@ export class Client {
         }
       }
       signal?.throwIfAborted();
+      // Only position 0 is the same in every log.
+      if (fromPosition > 0 && source.instanceId) headers["wildgate-instance"] = source.instanceId;
       this.#gateways.leaveGateway(source.endpoint);
       await sleep(FIRST_RETRY_DELAY_MS);
     }

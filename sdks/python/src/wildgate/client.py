@@ -47,9 +47,9 @@ def format_path(route: str, **parameters: object) -> str:
 
 
 def open_stream(
-    gateways: GatewayPool, path: str, endpoint: Endpoint, timeout_s: float
+    gateways: GatewayPool, path: str, headers: dict[str, str], endpoint: Endpoint, timeout_s: float
 ) -> tuple[Source, urllib3.BaseHTTPResponse]:
-    source, base_response = gateways.send_read(endpoint, path, timeout_s, is_stream=True)
+    source, base_response = gateways.send_read(endpoint, path, timeout_s, headers, is_stream=True)
     response = cast(urllib3.HTTPResponse, base_response)
     response.auto_close = False
     if response.connection and response.connection.sock:
@@ -212,11 +212,15 @@ class Client:
     def follow_records(
         self, from_position: int = 0, *, key: str | None = None, kind: str | None = None, key_prefix: str | None = None
     ) -> Iterator[SavedRecord]:
-        """Yields records without end. After a lost connection it resumes with no gap and no repeat."""
+        """Yields records without end. After a lost connection it resumes with no gap and no repeat.
+
+        If another network has taken over the URL, it raises `ApiError` with status 421.
+        """
         note_key(key or key_prefix)
+        headers: dict[str, str] = {}
         while True:
             path = format_path("/v1/records/stream", from_=from_position, key=key, kind=kind, key_prefix=key_prefix)
-            send_attempt = partial(open_stream, self._gateways, path)
+            send_attempt = partial(open_stream, self._gateways, path, headers)
             source, response = self._gateways.retry_request(send_attempt, Deadline(self.timeout_s), "GET", path)
             # A stream may end inside a character.
             with closing(response), suppress(urllib3.exceptions.HTTPError, UnicodeDecodeError):
@@ -228,6 +232,9 @@ class Client:
                     from_position = record["position"] + 1
                     self._gateways.record_height(source, record.get("height"))
                     yield record
+            # Only position 0 is the same in every log.
+            if from_position and source.instance_id:
+                headers["Wildgate-Instance"] = source.instance_id
             self._gateways.leave_gateway(source.endpoint)
             time.sleep(FIRST_RETRY_DELAY_S)
 
