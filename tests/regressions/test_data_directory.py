@@ -116,11 +116,13 @@ def test_older_binary_truncates_logs(create_network, is_upgraded):
     assert network.get_status()["record_count"] == 21
 
 
-def test_up_replaces_partly_deleted_network(network):
+@pytest.mark.parametrize("keeps_copies", [False, True])
+def test_up_replaces_partly_deleted_network(network, keeps_copies):
     network.save_records()
     network.stop_nodes()
     shutil.rmtree(network.directory / "validators")
-    shutil.rmtree(network.directory / "file-copies")
+    if not keeps_copies:
+        shutil.rmtree(network.directory / "file-copies")
     (network.directory / "history.json").unlink()
     paths = [network.directory / name for name in ("gateways/0/chain.log", "genesis.json", "keys/validator-0.json")]
     contents = {path: path.read_bytes() for path in paths}

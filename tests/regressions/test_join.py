@@ -167,7 +167,8 @@ def test_detached_network_stops_resumes_and_is_restored_from_a_snapshot(stack, t
     assert run.finish_run()["verdict"] == "passed"
 
 
-def test_join_keeps_the_logs_of_a_machine_without_its_history(stack, tmp_path, fleet):
+@pytest.mark.parametrize("keeps_copies", [False, True])
+def test_join_keeps_the_logs_of_a_machine_without_its_history(stack, tmp_path, fleet, keeps_copies):
     directory, machine_directory = tmp_path / "network", fleet.get_machine_directory(0)
     stack.callback(Network(directory).stop_nodes)
     machines = fleet.join_machines(2)
@@ -175,7 +176,8 @@ def test_join_keeps_the_logs_of_a_machine_without_its_history(stack, tmp_path, f
     network.save_values([0])
     network.assert_command("down")
     require_setup([machine.wait_for_exit() for machine in machines] == [0, 0], "a machine has failed")
-    shutil.rmtree(machine_directory / "file-copies")
+    if not keeps_copies:
+        shutil.rmtree(machine_directory / "file-copies")
     (machine_directory / "history.json").unlink()
     logs = {path: path.read_bytes() for path in machine_directory.glob("validators/*/chain.log")}
     require_setup(logs, "the machine has no validator")

@@ -93,17 +93,23 @@ fn down_on_a_copy_of_links_leaves_the_original_running() {
 #[test]
 fn partly_deleted_or_unreadable_network_is_not_replaced() {
     let damages = [
-        "rm -r validators history.json file-copies network.json",
-        "rm -r validators gateways operators history.json file-copies",
-        "rm -r history.json file-copies network.json gateways operators; mv validators kept; ln -s validators validators",
+        ("rm -r validators history.json network.json", "4 validators have no data"),
+        ("rm -r validators gateways operators history.json", "4 validators have no data"),
+        (
+            "rm -r history.json network.json gateways operators; mv validators kept; ln -s validators validators",
+            "cannot read",
+        ),
     ];
-    for damage in damages {
+    let variants = damages.into_iter().flat_map(|(damage, error_with_copies)| {
+        [(damage.to_owned(), error_with_copies), (format!("{damage}; rm -r file-copies"), "cannot read")]
+    });
+    for (damage, expected_error) in variants {
         let network = TestNetwork::start(&UP_SMALL[2..]);
         network.submit_bet("first");
         network.run_script(&format!(r#""$0" down; {damage}"#));
         let read_genesis = || network.run_script("cat genesis.json");
         let genesis = read_genesis();
-        expect_failure(network.run_command(&UP_SMALL), "cannot read");
+        expect_failure(network.run_command(&UP_SMALL), expected_error);
         assert_eq!(read_genesis(), genesis, "{damage}");
     }
 }
