@@ -1,11 +1,14 @@
 """Request faults whose counts the controller commits. Paused supervisors stand for a controller with slow commits."""
 
+import signal
+import time
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 from uuid import uuid4
 
 import pytest
 
 from harness.conditions import require_setup, wait_until
+from harness.processes import send_signal
 from harness.records import build_bet
 
 
@@ -54,3 +57,46 @@ def test_fault_ends_by_its_count_after_a_reboot_of_its_gateway(start_cluster):
     assert wait_until(lambda: not other_machine.get_state()["faults"], 60), "the fault has not ended"
     # The kill can precede every report of the second refusal.
     assert other_machine.list_started_faults()[0]["request_count"] in (3, 4)
+
+
+def crash_gateway_with_unused_turn(cluster):
+    """Gateway 0 is stopped while the controller commits its proposal. Returns the id of the crash."""
+    cluster.machines[0].read_descriptor()
+    gateway_pid = require_setup(cluster.machines[0].get_pid(), "gateway 0 has no process")
+    # No interface shows the proposals. These sleeps only decide whether a turn is unused.
+    time.sleep(0.3)
+    with ThreadPoolExecutor(4) as executor:
+        with cluster.pause_supervisors():
+            requests = [executor.submit(cluster.call_node, "/v1/records") for _ in range(4)]
+            wait(requests, return_when=FIRST_COMPLETED)
+            time.sleep(0.3)
+            send_signal([gateway_pid], signal.SIGSTOP)
+        time.sleep(1)
+        send_signal([gateway_pid], signal.SIGKILL)
+    return cluster.inject_fault("gateway_crash", gateways=[0])
+
+
+def count_refused_reads(cluster, index):
+    responses = [cluster.call_node("/v1/records", index=index) for _ in range(6)]
+    return sum("refuse_read" in str(response.body) for response in responses)
+
+
+@pytest.mark.parametrize(
+    ("index", "is_restarted"),
+    [(0, True), (1, True), pytest.param(1, False, marks=pytest.mark.open_bug("turns are lost", is_intermittent=True))],
+)
+def test_unused_turns_of_a_crashed_gateway_go_to_later_requests(cluster, index, is_restarted):
+    cluster.inject_fault("refuse_read", count=4)
+    require_setup(cluster.call_node("/v1/records").status == 503, "the read was not refused")
+    crash_id = crash_gateway_with_unused_turn(cluster)
+    if is_restarted:
+        cluster.end_fault(crash_id)
+        cluster.retry_write().require_body()
+    refusal_counts = []
+
+    def send_reads():
+        refusal_counts.append(count_refused_reads(cluster, index))
+        return sum(refusal_counts) >= 3
+
+    assert wait_until(send_reads, 30 if is_restarted else 2), f"turns are lost: {sum(refusal_counts)} of 3 refusals"
+    assert sum(refusal_counts) + count_refused_reads(cluster, index) == 3

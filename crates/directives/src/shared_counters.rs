@@ -16,6 +16,9 @@ pub const COUNT_COUNTER_ID: u64 = 0;
 /// By the id of a counter. No count is 0.
 pub type Counts = BTreeMap<u64, u64>;
 
+/// By the id of a counter. A count may be 0, and an absent one is unknown.
+pub type UsedTurns = BTreeMap<u64, u64>;
+
 /// Adds `sign` times each of `differences` to `counts`.
 pub fn add_counts(counts: &mut Counts, differences: &Counts, sign: i64) {
     for (&id, &difference) in differences {
@@ -35,7 +38,7 @@ pub struct CounterShare {
     /// The turns of `COUNT_COUNTER_ID` that requests have used. The process may still return the others.
     #[serde(default)]
     pub request_count: u64,
-    /// Another process of `gateway` has made a proposal since, so this one returns no further turn.
+    /// Another process of `gateway` has settled the share since, so this one returns no further turn.
     #[serde(default)]
     pub is_final: bool,
 }
@@ -76,25 +79,37 @@ impl SharedCounters {
         self.shares.values().map(count_turns).sum()
     }
 
-    /// Returns `false`, and keeps the counts, if `proposal` would exceed one of its limits or a later one has arrived.
+    /// Replaces the turns that the process of `share_id` has taken by those that its requests have used.
+    /// A counter that `used_turns` lacks keeps its turns.
+    pub fn settle_share(&mut self, share_id: u64, used_turns: &UsedTurns) {
+        let Some(share) = self.shares.get_mut(&share_id) else { return };
+        add_counts(&mut self.counts, &share.counts, -1);
+        share.counts.extend(used_turns);
+        share.counts.retain(|_, count| *count > 0);
+        add_counts(&mut self.counts, &share.counts, 1);
+        share.request_count = used_turns.get(&COUNT_COUNTER_ID).copied().unwrap_or(share.request_count);
+    }
+
+    /// Returns `false`, and keeps the counts of its share, if `proposal` would exceed one of its limits or a later one has arrived.
     pub fn apply_proposal(
         &mut self,
-        CounterProposal { share_id, share, limits, .. }: CounterProposal,
+        CounterProposal { share_id, share, limits, abandoned_shares, .. }: CounterProposal,
     ) -> bool {
-        let mut counts = self.exclude_share(share_id);
-        let present = self.shares.entry(share_id).or_default();
-        if share.sequence <= present.sequence {
+        if share.sequence <= self.shares.entry(share_id).or_default().sequence {
             return false;
         }
-        let gateway = share.gateway;
-        (present.sequence, present.gateway, self.version) = (share.sequence, gateway, self.version + 1);
+        for (abandoned_id, used_turns) in abandoned_shares {
+            self.settle_share(abandoned_id, &used_turns);
+            self.shares.entry(abandoned_id).and_modify(|share| share.is_final = true);
+        }
+        let mut counts = self.exclude_share(share_id);
+        let present = self.shares.entry(share_id).or_default();
+        (present.sequence, present.gateway, present.is_final) = (share.sequence, share.gateway, false);
+        self.version += 1;
         add_counts(&mut counts, &share.counts, 1);
         let is_within_limits = limits.iter().all(|(id, limit)| counts.get(id) <= Some(limit));
         if is_within_limits {
             (*present, self.counts) = (share, counts);
-        }
-        for (id, share) in self.shares.iter_mut().filter(|(_, share)| share.gateway == gateway) {
-            share.is_final = *id != share_id;
         }
         is_within_limits
     }
@@ -108,6 +123,8 @@ pub struct CounterProposal {
     pub share: CounterShare,
     /// For the total of each counter that `share` raises.
     pub limits: Counts,
+    /// Of the gateway's earlier processes, by their `share_id`. They become final.
+    pub abandoned_shares: BTreeMap<u64, UsedTurns>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -41,6 +41,7 @@ mod stored_draws;
 mod test_controls;
 mod trusted;
 mod wakeup_coalescer;
+mod window_map;
 mod write_route;
 mod write_table;
 mod write_trace;

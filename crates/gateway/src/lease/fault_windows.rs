@@ -1,7 +1,6 @@
 //! The periods in which request faults also affect the retries of a write. The holder of the lease keeps them, so that
 //! a client does not escape one through another gateway.
 
-use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,9 +9,7 @@ use wildgate_directives::FaultId;
 use wildgate_types::ProducerId;
 
 use crate::identity::{RequestIdentity, ShortHash};
-
-/// Beyond this, the open windows end early.
-const MAX_WRITE_COUNT: usize = 50_000;
+use crate::window_map::WindowMap;
 
 #[derive(Clone, Copy, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub(crate) struct FaultWindow {
@@ -37,20 +34,15 @@ struct OpenWindow {
     end_time: Instant,
 }
 
-/// By the hash of a write's idempotency key, or of its records.
 #[derive(Default)]
-pub(super) struct FaultWindows(HashMap<ShortHash, Vec<OpenWindow>>);
+pub(super) struct FaultWindows(WindowMap<Vec<OpenWindow>>);
 
 impl FaultWindows {
     pub fn insert_window(&mut self, hash: ShortHash, origin: ProducerId, window: FaultWindow) {
         let now = Instant::now();
-        if self.0.len() == self.0.capacity() {
-            self.0.retain(|_, windows| windows.iter().any(|window| window.end_time > now));
-            if self.0.len() >= MAX_WRITE_COUNT {
-                self.0.clear();
-            }
-        }
-        let windows = self.0.entry(hash).or_default();
+        // The holder does not know whether a fault that targets only other gateways has ended.
+        let get_expiry = |windows: &Vec<OpenWindow>| windows.iter().map(|window| window.end_time).max();
+        let windows = self.0.create_entry(hash, get_expiry).or_insert_with(|| Vec::with_capacity(1));
         windows.retain(|other| other.fault_id != window.fault_id && other.end_time > now);
         windows.push(OpenWindow {
             origin,
@@ -62,10 +54,26 @@ impl FaultWindows {
     /// Without those of `gateway`, which has its own.
     pub fn list_windows(&self, identity: RequestIdentity, gateway: ProducerId) -> Vec<FaultWindow> {
         let now = Instant::now();
-        let windows = [identity.key_hash, identity.records_hash].map(|hash| self.0.get(&hash));
+        let windows = [identity.key_hash, identity.records_hash].map(|hash| self.0.get_window(hash));
         (windows.into_iter().flatten().flatten())
             .filter(|window| window.origin != gateway && window.end_time > now)
             .map(|window| FaultWindow::new(window.fault_id, window.end_time - now))
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::window_map::tests::hash_index;
+
+    #[test]
+    fn open_window_outlasts_those_of_many_later_writes() {
+        let mut windows = FaultWindows::default();
+        for index in 0..120_000 {
+            windows.insert_window(hash_index(index), ProducerId(1), FaultWindow::new(1, Duration::MAX));
+        }
+        let identity = RequestIdentity { key_hash: hash_index(0), records_hash: ShortHash::hash_records([]) };
+        assert_eq!(windows.list_windows(identity, ProducerId(0)).len(), 1);
     }
 }

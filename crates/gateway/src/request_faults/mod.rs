@@ -39,6 +39,7 @@ use self::writes::Hold;
 pub(crate) use self::writes::{AttemptFaults, LossWindow};
 use crate::activity::ActivityLog;
 use crate::identity::ShortHash;
+use crate::window_map::WindowMap;
 
 /// The bodies of the writes that wait for a fault's release. Further ones get 429.
 const MAX_HELD_BYTES: usize = 128 << 20;
@@ -57,9 +58,9 @@ pub(crate) struct RequestFaults {
     selecting_keys: Mutex<HashMap<ShortHash, Hold>>,
     held_bytes: Arc<Semaphore>,
     /// By idempotency key.
-    loss_windows: Mutex<HashMap<ShortHash, LossWindow>>,
+    loss_windows: Mutex<WindowMap<LossWindow>>,
     /// By the hash of the records, because a client may retry a refused write under a new key.
-    refusal_windows: Mutex<HashMap<ShortHash, RefusalWindow>>,
+    refusal_windows: Mutex<WindowMap<RefusalWindow>>,
     retry_loops: Mutex<RetryLoops>,
     draw_events: broadcast::Sender<DrawEvent>,
     write_events: broadcast::Sender<WriteEvent>,
@@ -76,14 +77,12 @@ impl RequestFaults {
     ) -> anyhow::Result<Arc<Self>> {
         let counters =
             CounterFile(recorder.counter_file.clone().context("the supervisor passed no counter file")?);
+        let controller = ControllerClient::new(config)?;
+        let selector =
+            Arc::new(RequestSelector::new(faults.clone(), recorder, counters, activity.clone(), controller));
+        tokio::spawn(selector.clone().settle_abandoned_shares());
         Ok(Arc::new(Self {
-            selector: Arc::new(RequestSelector::new(
-                faults.clone(),
-                recorder,
-                counters,
-                activity.clone(),
-                ControllerClient::new(config)?,
-            )),
+            selector,
             activity,
             faults,
             read_lag: ReadLag::default(),

@@ -14,9 +14,6 @@ use crate::admission::{ParsedWrite, WriteAdmitter};
 use crate::identity::ShortHash;
 use crate::write_table::create_overload;
 
-/// Beyond this, the open windows end early.
-const MAX_REFUSAL_WINDOW_COUNT: usize = 50_000;
-
 #[derive(Clone, Copy)]
 pub(super) struct RefusalWindow {
     fault_id: FaultId,
@@ -79,17 +76,10 @@ impl RequestFaults {
     }
 
     fn insert_refusal_window(&self, records_hash: ShortHash, window: RefusalWindow) {
-        let (mut windows, now) = (self.refusal_windows.lock(), Instant::now());
-        if windows.len() == windows.capacity() {
-            windows.retain(|_, window| window.end_time.max(window.loop_end_time) > now);
-        }
-        if windows.len() >= MAX_REFUSAL_WINDOW_COUNT {
-            windows.retain(|_, window| window.end_time > now);
-            if windows.len() >= MAX_REFUSAL_WINDOW_COUNT * 9 / 10 {
-                windows.clear();
-            }
-        }
-        windows.insert(records_hash, window);
+        let get_expiry = |window: &RefusalWindow| {
+            self.is_in_force(window.fault_id).then(|| window.end_time.max(window.loop_end_time))
+        };
+        self.refusal_windows.lock().create_entry(records_hash, get_expiry).insert_entry(window);
     }
 
     /// Returns `problem`, with a longer `Retry-After` if it is a fault's refusal of a retry loop.
@@ -108,7 +98,9 @@ impl RequestFaults {
             return Ok(());
         }
         let records_hash = write.hash_records();
-        let Some(window) = self.refusal_windows.lock().get(&records_hash).copied() else { return Ok(()) };
+        let Some(window) = self.refusal_windows.lock().get_window(records_hash).copied() else {
+            return Ok(());
+        };
         let (key, now) = (write.get_key_hash(), Instant::now());
         let is_in_loop = |key| self.retry_loops.lock().is_in_loop(key, now);
         let is_refused = (now < window.end_time || now < window.loop_end_time && key.is_some_and(is_in_loop))

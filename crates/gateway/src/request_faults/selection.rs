@@ -122,6 +122,29 @@ impl RequestSelector {
         None
     }
 
+    fn get_plan_counters(&self, fault: &RequestFault) -> Option<Arc<PlanCounters>> {
+        let read_used_turns = |share_id, counter_id| {
+            let id = hash_used_turns(share_id, counter_id);
+            self.change_counters(fault.id, None, |counters| counters.get_count(id))?.checked_sub(1)
+        };
+        let known = fault.shared_counters.as_ref()?;
+        Some(self.controller.get_counters(fault.id, known, &self.faults.borrow(), read_used_turns))
+    }
+
+    /// The other gateways need the unused turns of this one's earlier processes, also if it gets no matching request.
+    pub async fn settle_abandoned_shares(self: Arc<Self>) {
+        let mut faults = self.faults.clone();
+        loop {
+            let has_share = |fault: &&RequestFault| {
+                fault.shared_counters.as_ref().is_some_and(|counters| !counters.shares.is_empty())
+            };
+            let counted =
+                Vec::from_iter(faults.borrow_and_update().requests.iter().filter(has_share).cloned());
+            counted.iter().for_each(|fault| _ = self.get_plan_counters(fault));
+            let Ok(()) = faults.changed().await else { return };
+        }
+    }
+
     /// Whether `fault` selects `request`.
     pub async fn select_by_fault(
         self: &Arc<Self>,
@@ -141,6 +164,7 @@ impl RequestSelector {
         let fault_hash = hash_text(fault.id, None);
         // All faults share the counter file, and the plan has separate counters for each.
         let id_mask = if fault.shared_counters.is_some() { 0 } else { fault_hash };
+        let plan_counters = self.get_plan_counters(fault);
         let take_turns = |counters: &mut Counters, raised_limits: &mut Counts| {
             let mut turn_limits = Counts::new();
             let mut matches = matches.clone();
@@ -168,16 +192,20 @@ impl RequestSelector {
                 }
             }
             turn_limits.keys().for_each(|id| _ = counters.add_count(*id, 1));
+            for id in plan_counters
+                .iter()
+                .flat_map(|plan| turn_limits.keys().map(|id| hash_used_turns(plan.share_id, *id)))
+            {
+                if counters.add_own_count(id, 0) == 0 {
+                    counters.add_own_count(id, 1);
+                }
+            }
             raised_limits.extend(&turn_limits);
             Some((matches, seed, turn_limits.into_keys().collect()))
         };
         let change_counts = |counts: Option<&mut Counts>, limits: &mut Counts| {
             self.change_counters(fault.id, counts, |counters| take_turns(counters, limits))?
         };
-        let plan_counters = fault
-            .shared_counters
-            .as_ref()
-            .map(|known| self.controller.get_counters(fault.id, known, &self.faults.borrow()));
         let (matches, seed, counter_ids) = match &plan_counters {
             Some(counters) => counters.take_turns(|counts, limits| change_counts(Some(counts), limits)).await,
             None => change_counts(None, &mut Counts::new()),
@@ -274,6 +302,12 @@ fn hash_skip_scope(fault: &RequestFault, request: &RequestSummary, labels: &Labe
         .fold(subject, hash_text)
 }
 
+/// The id under which the counter file has 1 plus the turns of `counter_id` that the requests of a share have used.
+/// It has 0 if they are unknown, as after a reboot.
+fn hash_used_turns(share_id: u64, counter_id: u64) -> u64 {
+    hash_text(share_id ^ counter_id, Some("used"))
+}
+
 /// The id and the limit of each counter that the selection of `labels` raises.
 fn list_limits(
     fault: &RequestFault,
@@ -298,6 +332,12 @@ pub(super) fn derive_fraction(seed: u64, index: u64) -> f64 {
 impl Selection {
     pub fn confirm_request(&mut self) -> FaultId {
         self.is_confirmed = true;
+        if let Some(plan) = self.plan_counters.as_ref().filter(|_| !self.counter_ids.is_empty()) {
+            let ids = self.counter_ids.iter().map(|id| hash_used_turns(plan.share_id, *id));
+            self.selector.change_counters(self.fault_id, None, |counters| {
+                ids.for_each(|id| _ = counters.add_count(id, 1))
+            });
+        }
         if let Some(counters) = self.plan_counters.as_ref().filter(|_| self.ends_by_count) {
             counters.count_request();
         }

@@ -13,8 +13,8 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use wildgate_directives::shared_counters::{
-    COUNTERS_PATH, CounterProposal, CounterResponse, CounterShare, Counts, MAX_COUNTER_COUNT, SharedCounters,
-    add_counts,
+    COUNT_COUNTER_ID, COUNTERS_PATH, CounterProposal, CounterResponse, CounterShare, Counts,
+    MAX_COUNTER_COUNT, SharedCounters, UsedTurns, add_counts,
 };
 use wildgate_directives::{FaultId, NodeFaults};
 use wildgate_node::{INSTANCE_HEADER, NodeConfig, build_http_client};
@@ -57,11 +57,13 @@ impl ControllerClient {
     }
 
     /// `known` is from the directive. The counters of faults that `faults` lacks may be dropped.
+    /// `read_used_turns` takes the ids of an earlier process's share and of a counter.
     pub fn get_counters(
         &self,
         fault_id: FaultId,
         known: &SharedCounters,
         faults: &NodeFaults,
+        read_used_turns: impl Fn(u64, u64) -> Option<u64>,
     ) -> Arc<PlanCounters> {
         let mut all_counters = self.counters.lock();
         if !all_counters.contains_key(&fault_id) {
@@ -78,7 +80,7 @@ impl ControllerClient {
                 state,
             })
         });
-        counters.apply_directive(known);
+        counters.apply_directive(known, read_used_turns);
         counters.clone()
     }
 }
@@ -103,6 +105,8 @@ struct TurnBatch {
 #[derive(Default)]
 struct CounterState {
     latest: SharedCounters,
+    /// For `CounterProposal::abandoned_shares`. `latest` has them applied.
+    abandoned_shares: BTreeMap<u64, UsedTurns>,
     /// The turns that requests have got and not returned.
     granted: Counts,
     /// For `CounterShare::request_count`.
@@ -121,6 +125,9 @@ impl CounterState {
     fn update_latest(&mut self, counters: &SharedCounters) {
         if counters.version > self.latest.version {
             self.latest.clone_from(counters);
+            self.abandoned_shares
+                .iter()
+                .for_each(|(id, used_turns)| self.latest.settle_share(*id, used_turns));
         }
     }
 
@@ -136,7 +143,7 @@ impl CounterState {
 pub(super) struct PlanCounters {
     fault_id: FaultId,
     gateway: u16,
-    share_id: u64,
+    pub share_id: u64,
     send_proposal: SendProposal,
     state: Mutex<CounterState>,
 }
@@ -151,15 +158,31 @@ impl Drop for UnclaimedTurns {
 }
 
 impl PlanCounters {
-    /// Any proposal makes the shares of this gateway's earlier processes final, so that the fault can end by its `count`.
-    fn apply_directive(self: &Arc<Self>, known: &SharedCounters) {
+    /// Settles the shares of this gateway's earlier processes, so that later requests get their unused turns.
+    fn apply_directive(
+        self: &Arc<Self>,
+        known: &SharedCounters,
+        read_used_turns: impl Fn(u64, u64) -> Option<u64>,
+    ) {
         let state = &mut *self.state.lock();
         state.update_latest(known);
-        let is_abandoned = |(id, share): (&u64, &CounterShare)| {
-            *id != self.share_id && share.gateway == self.gateway && !share.is_final
-        };
-        if !state.is_sending && state.latest.shares.iter().any(is_abandoned) {
-            self.schedule_proposal(state);
+        let abandoned_shares = Vec::from_iter(
+            (state.latest.shares.iter())
+                .filter(|(id, share)| {
+                    **id != self.share_id && share.gateway == self.gateway && !share.is_final
+                })
+                .map(|(&share_id, share)| {
+                    let counter_ids = share.counts.keys().copied().chain([COUNT_COUNTER_ID]);
+                    let used_turns = counter_ids.filter_map(|id| Some((id, read_used_turns(share_id, id)?)));
+                    (share_id, UsedTurns::from_iter(used_turns))
+                }),
+        );
+        for (share_id, used_turns) in abandoned_shares {
+            state.latest.settle_share(share_id, &used_turns);
+            let is_new = state.abandoned_shares.insert(share_id, used_turns).is_none();
+            if is_new || !state.is_sending {
+                self.schedule_proposal(state);
+            }
         }
     }
 
@@ -259,8 +282,9 @@ impl PlanCounters {
             is_final: false,
         };
         add_counts(&mut share.counts, &batch.counts, 1);
-        let limits = batch.limits.clone();
-        Some((batch, CounterProposal { fault_id: self.fault_id, share_id: self.share_id, share, limits }))
+        let (limits, abandoned_shares) = (batch.limits.clone(), state.abandoned_shares.clone());
+        let Self { fault_id, share_id, .. } = *self;
+        Some((batch, CounterProposal { fault_id, share_id, share, limits, abandoned_shares }))
     }
 
     fn finish_proposal(&self, batch: TurnBatch, result: Result<CounterResponse>) -> Result<()> {

@@ -465,13 +465,10 @@ impl RequestFaults {
     }
 
     fn insert_loss_window(&self, key_hash: ShortHash, window: LossWindow) {
-        let (mut windows, now) = (self.loss_windows.lock(), Instant::now());
-        if windows.len() == windows.capacity() {
-            windows.retain(|_, window| {
-                window.end_time + RECEIPT_TIMEOUT > now && self.is_in_force(window.fault_id)
-            });
-        }
-        windows.insert(key_hash, window);
+        let get_expiry = |window: &LossWindow| {
+            self.is_in_force(window.fault_id).then(|| window.end_time + RECEIPT_TIMEOUT)
+        };
+        self.loss_windows.lock().create_entry(key_hash, get_expiry).insert_entry(window);
     }
 
     /// Call after the commit, because a retry can arrive before its first attempt is admitted.
@@ -483,8 +480,9 @@ impl RequestFaults {
     ) -> Option<LossWindow> {
         attempt.loss.or_else(|| {
             let mut windows = self.loss_windows.lock();
-            let window =
-                windows.get_mut(&attempt.key_hash?).filter(|window| self.is_in_force(window.fault_id))?;
+            let window = windows
+                .get_window_mut(attempt.key_hash?)
+                .filter(|window| self.is_in_force(window.fault_id))?;
             // A refusal would tell the app that the attempt is not saved.
             if start_time < window.end_time || saved.is_new {
                 return Some(*window);

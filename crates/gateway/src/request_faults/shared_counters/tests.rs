@@ -41,7 +41,7 @@ fn start_gateway(controller: &Arc<Mutex<ModelController>>, index: usize) -> Arc<
             .boxed()
         }),
     );
-    client.get_counters(1, &known, &NodeFaults::default())
+    client.get_counters(1, &known, &NodeFaults::default(), |_, _| None)
 }
 
 fn create_controller(seed: u64, failure_rate: f64, has_one_target: bool) -> Arc<Mutex<ModelController>> {
