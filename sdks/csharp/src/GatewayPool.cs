@@ -6,6 +6,16 @@ namespace Wildgate;
 /// <summary>Where a response came from. Only the heights of one network instance are comparable.</summary>
 internal readonly record struct Source(Endpoint Endpoint, string InstanceId);
 
+/// <summary>Keeps the requests of one iterator on the network instance that its position is from. Any other answers 421.</summary>
+internal sealed class InstancePin
+{
+    private string? instanceId;
+
+    public (string Name, string? Value) Header => ("Wildgate-Instance", instanceId);
+
+    public void SetInstance(Source source) => instanceId = source.InstanceId.Length > 0 ? source.InstanceId : null;
+}
+
 /// <summary>Sends requests to one of a network's gateways until it fails. Thread-safe.</summary>
 internal sealed class GatewayPool(IReadOnlyList<Endpoint> endpoints) : IDisposable
 {
@@ -97,19 +107,20 @@ internal sealed class GatewayPool(IReadOnlyList<Endpoint> endpoints) : IDisposab
     }
 
     public Task<(Source Source, HttpResponseMessage Result)> OpenStreamAsync(
-        string path, string? expectedInstanceId, Deadline deadline, CancellationToken cancellationToken) =>
+        string path, InstancePin pin, Deadline deadline, CancellationToken cancellationToken) =>
         RepeatReadAsync(
             (endpoint, request, timeout) => endpoint.OpenStreamAsync(request, timeout, cancellationToken),
-            deadline, new(HttpMethod.Get, path, Headers: [("Wildgate-Instance", expectedInstanceId)]), cancellationToken);
+            deadline, new(HttpMethod.Get, path, Headers: [pin.Header]), cancellationToken);
 
-    public Task<T> GetJsonAsync<T>(string path, Deadline deadline, CancellationToken cancellationToken) => GetJsonAsync<T>(path, null, deadline, cancellationToken);
+    public Task<T> GetJsonAsync<T>(string path, Deadline deadline, CancellationToken cancellationToken) => GetJsonAsync<T>(path, null, new(), deadline, cancellationToken);
 
-    public async Task<T> GetJsonAsync<T>(string path, string? operation, Deadline deadline, CancellationToken cancellationToken)
+    public async Task<T> GetJsonAsync<T>(string path, string? operation, InstancePin pin, Deadline deadline, CancellationToken cancellationToken)
     {
-        Request request = new(HttpMethod.Get, path, Headers: [("Wildgate-Operation", Endpoint.CheckHeaderValue("Operation", operation))]);
+        Request request = new(HttpMethod.Get, path, Headers: [("Wildgate-Operation", Endpoint.CheckHeaderValue("Operation", operation)), pin.Header]);
         var (source, body) = await RepeatReadAsync(
             (endpoint, checkedRequest, timeout) => endpoint.RequestJsonAsync<T>(checkedRequest, timeout, cancellationToken),
             deadline, request, cancellationToken).ConfigureAwait(false);
+        pin.SetInstance(source);
         if (body is NetworkStatus status)
         {
             RecordHeight(source, status.CommittedHeight);

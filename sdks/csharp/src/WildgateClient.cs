@@ -73,11 +73,11 @@ public sealed class WildgateClient : IDisposable
     {
         filter ??= new();
         var (position, query) = (filter.FromPosition ?? 0, FormatFilter(filter));
-        string? instanceId = null;
+        var pin = new InstancePin();
         while (true)
         {
             var path = $"/v1/records/stream?from={position}{query}";
-            var (source, response) = await gateways.OpenStreamAsync(path, instanceId, new(timeout), cancellationToken).ConfigureAwait(false);
+            var (source, response) = await gateways.OpenStreamAsync(path, pin, new(timeout), cancellationToken).ConfigureAwait(false);
             await foreach (var data in EventStream.ReadEventsAsync(response, next => position = Math.Max(position, next), cancellationToken).ConfigureAwait(false))
             {
                 var record = Json.Parse<SavedRecord>(data, path);
@@ -86,9 +86,9 @@ public sealed class WildgateClient : IDisposable
                 yield return record;
             }
             // Only position 0 is the same in every log.
-            if (position > 0 && source.InstanceId.Length > 0)
+            if (position > 0)
             {
-                instanceId = source.InstanceId;
+                pin.SetInstance(source);
             }
             gateways.LeaveGateway(source.Endpoint);
             await Task.Delay(Retry.FirstDelay, cancellationToken).ConfigureAwait(false);
@@ -156,12 +156,12 @@ public sealed class WildgateClient : IDisposable
         string route, ReadOptions options, [EnumeratorCancellation] CancellationToken cancellationToken)
         where TPage : IPage<TItem>
     {
-        var (start, query, limit) = (options.FromPosition, FormatFilter(options), 1);
+        var (start, query, limit, pin) = (options.FromPosition, FormatFilter(options), 1, new InstancePin());
         do
         {
             limit = Math.Min(limit * DescendingLimitFactor, PageLimit);
             var path = $"/v1/{route}?{(start is null ? "" : $"from={start}&")}limit={limit}&order=desc{query}";
-            var page = await gateways.GetJsonAsync<TPage>(path, options.Operation, new(timeout), cancellationToken).ConfigureAwait(false);
+            var page = await gateways.GetJsonAsync<TPage>(path, options.Operation, pin, new(timeout), cancellationToken).ConfigureAwait(false);
             foreach (var item in page.Items)
             {
                 yield return item;
@@ -175,18 +175,19 @@ public sealed class WildgateClient : IDisposable
         string route, ReadOptions options, Func<TItem, long> getIndex, Func<NetworkStatus, long> getEnd, [EnumeratorCancellation] CancellationToken cancellationToken)
         where TPage : IPage<TItem>
     {
-        var (start, query) = (options.FromPosition ?? 0, FormatFilter(options));
+        var (start, query, pin) = (options.FromPosition ?? 0, FormatFilter(options), new InstancePin());
         long? end = null;
         while (end is null || start < end)
         {
             var path = $"/v1/{route}?from={start}&limit={PageLimit}{query}";
-            var page = await gateways.GetJsonAsync<TPage>(path, options.Operation, new(timeout), cancellationToken).ConfigureAwait(false);
+            var page = await gateways.GetJsonAsync<TPage>(path, options.Operation, pin, new(timeout), cancellationToken).ConfigureAwait(false);
             if (page.Items.Count == 0)
             {
                 yield break;
             }
             start = page.NextPosition ?? getIndex(page.Items[^1]) + 1;
-            end ??= Math.Max(start, getEnd(await GetStatusAsync(cancellationToken).ConfigureAwait(false)));
+            end ??= Math.Max(start, getEnd(
+                await gateways.GetJsonAsync<NetworkStatus>("/v1/status", null, pin, new(timeout), cancellationToken).ConfigureAwait(false)));
             foreach (var item in page.Items.Where(item => getIndex(item) < end))
             {
                 yield return item;

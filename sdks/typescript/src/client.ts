@@ -9,7 +9,7 @@ import { TextDecoder } from "node:util";
 import { createParser } from "eventsource-parser";
 
 import { TimeoutError } from "./errors.js";
-import { GatewayPool } from "./gateways.js";
+import { GatewayPool, InstancePin } from "./gateways.js";
 import { buildOperationHeader, Endpoint } from "./http.js";
 import { parseJson } from "./json.js";
 import type {
@@ -115,8 +115,8 @@ export class Client {
     this.#gateways.close();
   }
 
-  #getJson<T>(path: string, operation?: string): Promise<T> {
-    return this.#gateways.getJson(path, new Deadline(this.timeoutMs), buildOperationHeader(operation));
+  #getJson<T>(path: string, operation?: string, pin?: InstancePin): Promise<T> {
+    return this.#gateways.getJson(path, new Deadline(this.timeoutMs), buildOperationHeader(operation), pin);
   }
 
   getStatus(): Promise<Status> {
@@ -168,12 +168,13 @@ export class Client {
     from: number | undefined,
     { operation, ...filter }: ReadOptions,
   ): AsyncGenerator<T, void> {
+    const pin = new InstancePin();
     let limit = 1;
     do {
       limit = Math.min(limit * DESCENDING_LIMIT_FACTOR, PAGE_LIMIT);
       const start = from === undefined ? "" : `from=${from}&`;
       const path = `/v1/${name}?${start}limit=${limit}&order=desc${formatFilter(filter)}`;
-      const page = await this.#getJson<Record<Name, T[]> & { next_position?: number }>(path, operation);
+      const page = await this.#getJson<Record<Name, T[]> & { next_position?: number }>(path, operation, pin);
       yield* page[name];
       from = page.next_position;
     } while (from !== undefined);
@@ -185,16 +186,17 @@ export class Client {
     getIndex: (item: T) => number,
     { operation, ...filter }: ReadOptions = {},
   ): AsyncGenerator<T, void> {
+    const pin = new InstancePin();
     let end = Infinity;
     do {
       const path = `/v1/${name}?from=${from}&limit=${PAGE_LIMIT}${formatFilter(filter)}`;
-      const page = await this.#getJson<Record<Name, T[]> & { next_position?: number }>(path, operation);
+      const page = await this.#getJson<Record<Name, T[]> & { next_position?: number }>(path, operation, pin);
       const items: T[] = page[name];
       const lastItem = items.at(-1);
       if (lastItem === undefined) return;
       from = page.next_position ?? getIndex(lastItem) + 1;
       if (end === Infinity) {
-        const status = await this.getStatus();
+        const status = await this.#getJson<Status>("/v1/status", undefined, pin);
         end = Math.max(from, name === "heights" ? status.committed_height + 1 : status.record_count);
       }
       yield* items.filter((item) => getIndex(item) < end);
@@ -224,11 +226,12 @@ export class Client {
     fromPosition = 0,
     { signal, ...filter }: RecordFilter & { signal?: AbortSignal } = {},
   ): AsyncGenerator<SavedRecord, never> {
-    const headers: Record<string, string> = {};
+    const pin = new InstancePin();
     for (;;) {
       const path = `/v1/records/stream?from=${fromPosition}${formatFilter(filter)}`;
       const { source, response } = await this.#gateways.retryRequest(
-        (endpoint, timeoutMs) => this.#gateways.sendRead(endpoint, path, timeoutMs, { signal, headers }),
+        (endpoint, timeoutMs) =>
+          this.#gateways.sendRead(endpoint, path, timeoutMs, { signal, headers: pin.headers }),
         new Deadline(this.timeoutMs),
         "GET",
         path,
@@ -248,7 +251,7 @@ export class Client {
       }
       signal?.throwIfAborted();
       // Only position 0 is the same in every log.
-      if (fromPosition > 0 && source.instanceId) headers["wildgate-instance"] = source.instanceId;
+      if (fromPosition > 0) pin.setInstance(source);
       this.#gateways.leaveGateway(source.endpoint);
       await sleep(FIRST_RETRY_DELAY_MS);
     }

@@ -29,6 +29,15 @@ export interface Source {
   instanceId: string;
 }
 
+/** Keeps the requests of one iterator on the network instance that its position is from. Any other answers 421. */
+export class InstancePin {
+  readonly headers: Record<string, string> = {};
+
+  setInstance({ instanceId }: Source): void {
+    if (instanceId) this.headers["wildgate-instance"] = instanceId;
+  }
+}
+
 interface InstanceHeights {
   /** The highest height in each gateway's responses. */
   byEndpoint: Map<Endpoint, number>;
@@ -190,10 +199,18 @@ export class GatewayPool {
     return { source, response: await checkStatus(response) };
   }
 
-  getJson<T>(path: string, deadline: Deadline, headers?: Record<string, string>): Promise<T> {
+  getJson<T>(
+    path: string,
+    deadline: Deadline,
+    headers?: Record<string, string>,
+    pin?: InstancePin,
+  ): Promise<T> {
     const sendAttempt: SendAttempt<T> = async (endpoint, timeoutMs) => {
-      const { source, response } = await this.sendRead(endpoint, path, timeoutMs, { headers });
+      const { source, response } = await this.sendRead(endpoint, path, timeoutMs, {
+        headers: { ...headers, ...pin?.headers },
+      });
       const body = await endpoint.readJson<T>(response, path);
+      pin?.setInstance(source);
       if (path === "/v1/status") this.recordHeight(source, (body as Status).committed_height);
       return body;
     };

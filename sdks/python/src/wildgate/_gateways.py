@@ -45,6 +45,17 @@ class Source(NamedTuple):
     instance_id: str
 
 
+class InstancePin:
+    """Keeps the requests of one iterator on the network instance that its position is from. Any other answers 421."""
+
+    def __init__(self) -> None:
+        self.headers: dict[str, str] = {}
+
+    def set_instance(self, source: Source) -> None:
+        if source.instance_id:
+            self.headers["Wildgate-Instance"] = source.instance_id
+
+
 def get_max_height(heights: Mapping[Source, int], instance_id: str) -> int:
     return max((height for source, height in heights.items() if source.instance_id == instance_id), default=0)
 
@@ -180,10 +191,15 @@ class GatewayPool:
             raise
         return source, check_status(response)
 
-    def get_json(self, path: str, deadline: Deadline, headers: Mapping[str, str] | None = None) -> Any:
+    def get_json(
+        self, path: str, deadline: Deadline, headers: Mapping[str, str] | None = None, pin: InstancePin | None = None
+    ) -> Any:
+        pin = pin or InstancePin()
+
         def send_attempt(endpoint: Endpoint, timeout_s: float) -> Any:
-            source, response = self.send_read(endpoint, path, timeout_s, headers)
+            source, response = self.send_read(endpoint, path, timeout_s, {**(headers or {}), **pin.headers})
             body = endpoint.read_json(response, "GET", path)
+            pin.set_instance(source)
             if path == "/v1/status":
                 self.record_height(source, body.get("committed_height"))
             return body

@@ -12,7 +12,7 @@ from urllib.parse import urlencode
 import urllib3
 
 from wildgate._events import read_event_data
-from wildgate._gateways import GatewayPool, Source
+from wildgate._gateways import GatewayPool, InstancePin, Source
 from wildgate._http import Endpoint, build_operation_header
 from wildgate._json import encode_json, parse_json
 from wildgate._retry import DEFAULT_TIMEOUT_S, FIRST_RETRY_DELAY_S, Deadline
@@ -83,8 +83,8 @@ class Client:
     def close(self) -> None:
         self._gateways.close()
 
-    def _get_json(self, path: str, operation: str | None = None) -> Any:
-        return self._gateways.get_json(path, Deadline(self.timeout_s), build_operation_header(operation))
+    def _get_json(self, path: str, operation: str | None = None, pin: InstancePin | None = None) -> Any:
+        return self._gateways.get_json(path, Deadline(self.timeout_s), build_operation_header(operation), pin)
 
     def get_status(self) -> Status:
         return cast(Status, self._get_json("/v1/status"))
@@ -152,11 +152,11 @@ class Client:
     def _read_descending_pages(
         self, name: str, start: int | None, operation: str | None, **filters: str | None
     ) -> Iterator[Any]:
-        limit = 1
+        limit, pin = 1, InstancePin()
         while True:
             limit = min(limit * DESCENDING_LIMIT_FACTOR, PAGE_LIMIT)
             path = format_path(f"/v1/{name}", from_=start, limit=limit, order="desc", **filters)
-            page = self._get_json(path, operation)
+            page = self._get_json(path, operation, pin)
             yield from page[name]
             if (start := page.get("next_position")) is None:
                 return
@@ -165,13 +165,14 @@ class Client:
         self, name: str, index_field: str, start: int, operation: str | None = None, **filters: str | None
     ) -> Iterator[Any]:
         end: int | None = None
+        pin = InstancePin()
         while end is None or start < end:
-            page = self._get_json(format_path(f"/v1/{name}", from_=start, limit=PAGE_LIMIT, **filters), operation)
+            page = self._get_json(format_path(f"/v1/{name}", from_=start, limit=PAGE_LIMIT, **filters), operation, pin)
             if not page[name]:
                 return
             start = page.get("next_position", page[name][-1][index_field] + 1)
             if end is None:
-                status = self.get_status()
+                status = self._get_json("/v1/status", pin=pin)
                 end = max(start, status["committed_height"] + 1 if name == "heights" else status["record_count"])
             yield from (entry for entry in page[name] if entry[index_field] < end)
 
@@ -217,10 +218,10 @@ class Client:
         If another network has taken over the URL, it raises `ApiError` with status 421.
         """
         note_key(key or key_prefix)
-        headers: dict[str, str] = {}
+        pin = InstancePin()
         while True:
             path = format_path("/v1/records/stream", from_=from_position, key=key, kind=kind, key_prefix=key_prefix)
-            send_attempt = partial(open_stream, self._gateways, path, headers)
+            send_attempt = partial(open_stream, self._gateways, path, pin.headers)
             source, response = self._gateways.retry_request(send_attempt, Deadline(self.timeout_s), "GET", path)
             # A stream may end inside a character.
             with closing(response), suppress(urllib3.exceptions.HTTPError, UnicodeDecodeError):
@@ -233,8 +234,8 @@ class Client:
                     self._gateways.record_height(source, record.get("height"))
                     yield record
             # Only position 0 is the same in every log.
-            if from_position and source.instance_id:
-                headers["Wildgate-Instance"] = source.instance_id
+            if from_position:
+                pin.set_instance(source)
             self._gateways.leave_gateway(source.endpoint)
             time.sleep(FIRST_RETRY_DELAY_S)
 
