@@ -36,6 +36,22 @@ So the obstacle is only where to keep the binding:
 Any binding also makes a draw `late` whose client crashed before it sent anything. The flags stay true without one: the held attempt can be saved only as `late`, and nobody knows the later round's value.
 An app that forfeits late draws therefore never uses an outcome that the holder has chosen. One that uses their outcomes needs `on_round`.
 
-A fix is therefore possible, as a feature with a format of its own. It was not built.
+## Why no smaller fix exists
+
+Compare two histories. In A, a client makes the first call with a key. In B, an earlier attempt with that key has left its client and reached no node, and a new client makes the same call.
+If nothing was stored before that attempt left, all requests and all state are equal in both, and so is the answer. That leaves three kinds of design.
+
+1. **Refuse the call, or flag its draw, in both.** A is the documented use of `submit_draw` with a key, and of `wildgate draw --idempotency-key`. Every correct program that draws under a key would fail or forfeit.
+2. **Give both a round that the key determines.** A key that the app chooses has no time in it, so its round is public or far away. A key that includes the round is the stored round of the guide's recipe.
+3. **Store the binding before the draw leaves.** The store must outlast every fault that loses the draw, and every client must reach it.
+
+| Store without a new format of the chain | Why it fails |
+|---|---|
+| The client's disk | The repeat may run on another machine. The only store that all of an app's instances share is its own, which is `on_round`. |
+| The holder's memory or disk, filled by the status request that already precedes each draw | It costs no round trip, and would pass this test, whose gateway survives. But a leader holds a draw only after that gateway has failed, possibly with its disk. A holder without the bindings cannot tell A from B, so it is back at the first design for every key. |
+| The controller's plan | It ends with the launch, and would stop draws without a majority of machines, and put [its commit on a write's path](counted-fault-delays-other-writes.md). |
+| An ordinary record | It is the first prototype: programs read records that they never wrote. |
+
+So only the chain can keep the binding. A fix is possible as a feature with a format of its own, at twice the latency of each keyed draw. It was not built.
 
 A first attempt that passes a public `round` is the same ambiguity in the other direction. That draw is saved as `late`, which is true.
