@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use wildgate_types::{Block, Height, Peer, TokenBucket};
+use strum::EnumCount as _;
+use wildgate_types::{Block, Height, Peer, TokenBucket, View};
 
 use crate::context::Context;
 use crate::interface::Violation;
@@ -17,6 +18,10 @@ const MUTE_DURATION: Duration = Duration::from_secs(1);
 pub(crate) const CHECK_SUSPENSION: Duration = Duration::from_secs(60);
 /// Between the checks that any validators' status requests cause.
 const STATUS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Between a validator's replies of one kind to a peer in another view, while its own view stays the same. An honest peer
+/// repeats its message once a second.
+const VIEW_REPLY_INTERVAL: Duration = Duration::from_millis(900);
 
 /// Readers make all validators together commit at most once in this time, each after a first few commits.
 const READ_COMMIT_INTERVAL: Duration = Duration::from_millis(5);
@@ -33,12 +38,21 @@ const REPEATED_BLOCK_COST: Duration = Duration::from_millis(10);
 /// A new connection makes all blocks new again at most this often.
 const LOG_LOSS_INTERVAL: Duration = Duration::from_secs(20);
 
+/// The reply to a message from another view.
+#[derive(Clone, Copy, strum::EnumCount)]
+pub(crate) enum ViewReply {
+    SyncInfo,
+    StatusRequest,
+}
+
 #[derive(Default)]
 struct PeerBudget {
     mute_end_time: Duration,
     check_resume_time: Duration,
     forwarding_resume_time: Duration,
     replies: TokenBucket,
+    /// By `ViewReply`: this validator's view at the last one, and when it may be repeated in that view.
+    view_replies: [(View, Duration); ViewReply::COUNT],
     blocks: TokenBucket,
     /// The highest committed block that was sent since the peer last counted as having lost its log.
     served_height: Height,
@@ -90,6 +104,18 @@ impl Budgets {
     /// Charges `peer` for a small reply, unless it is over its budget.
     pub fn reserve_reply(&mut self, now: Duration, peer: Peer) -> bool {
         self.peers.entry(peer).or_default().replies.reserve_cost(now, REPLY_COST, REPLY_BURST)
+    }
+
+    /// The same for `reply`, unless `peer` has just been sent it in this view.
+    pub fn reserve_view_reply(&mut self, context: &Context, peer: Peer, reply: ViewReply) -> bool {
+        let PeerBudget { replies, view_replies, .. } = self.peers.entry(peer).or_default();
+        let (view, repeat_time) = &mut view_replies[reply as usize];
+        let is_allowed = (*view != context.view || *repeat_time <= context.now)
+            && replies.reserve_cost(context.now, REPLY_COST, REPLY_BURST);
+        if is_allowed {
+            (*view, *repeat_time) = (context.view, context.now + VIEW_REPLY_INTERVAL);
+        }
+        is_allowed
     }
 
     /// The same for a reply with blocks, which `charge_blocks` then charges for.

@@ -331,23 +331,50 @@ impl Certificates {
         Ok(())
     }
 
-    /// Stores `blocks` if they link a stored block to the missing one that `certificate` certifies.
+    /// Those of `blocks` that link a stored block to the missing one of `vote`, oldest first.
+    fn find_branch<'a>(
+        &self,
+        blocks: impl DoubleEndedIterator<Item = &'a Block>,
+        vote: &VoteData,
+    ) -> Option<Vec<&'a Block>> {
+        let mut blocks = blocks.rev().skip_while(|block| block.get_height() > vote.height);
+        let (mut branch, mut hash) = (Vec::new(), vote.block);
+        while !self.contains_block(&hash) {
+            let block = blocks.next().filter(|block| block.compute_hash() == hash)?;
+            branch.push(block);
+            hash = block.get_parent();
+        }
+        branch.reverse();
+        (!branch.is_empty()).then_some(branch)
+    }
+
+    /// Stores those of `blocks` that link a stored block to the missing one that `certificate` certifies.
     pub fn accept_branch(
         &mut self,
         blocks: &[Block],
         certificate: &QuorumCertificate,
         effects: &mut Effects,
     ) -> Result<(), CertificateError> {
-        let expected_hashes = blocks.iter().skip(1).map(Block::get_parent).chain([certificate.vote.block]);
-        let is_useful = !self.contains_block(&certificate.vote.block)
-            && blocks.iter().any(|block| self.contains_block(&block.get_parent()))
-            && blocks.iter().map(Block::compute_hash).eq(expected_hashes);
-        if is_useful {
+        if let Some(branch) = self.find_branch(blocks.iter(), &certificate.vote) {
             self.accept_certificate(certificate, effects)?;
-            self.store_certified_blocks(blocks, effects);
+            self.store_certified_blocks(branch, effects);
             self.apply_certificate(Verified::assume_verified(certificate.clone()), effects);
         }
         Ok(())
+    }
+
+    /// The same for the highest verified certificate whose block is missing, which takes no further check of it.
+    pub fn accept_target_branch<'a>(
+        &mut self,
+        blocks: impl DoubleEndedIterator<Item = &'a Block>,
+        effects: &mut Effects,
+    ) {
+        if let Some(target) = self.target.clone()
+            && let Some(branch) = self.find_branch(blocks, &target.vote)
+        {
+            self.store_certified_blocks(branch, effects);
+            self.apply_certificate(target, effects);
+        }
     }
 
     /// `blocks` must be a hash chain that ends in a block with a verified certificate.

@@ -16,6 +16,12 @@ pub struct ShareCollector {
     reserve: Vec<Share>,
     /// Set once a quorum is within reach, but only with the reserve.
     reserve_time: Option<Duration>,
+    /// A share outside the reserve has arrived since the last call of `build_aggregate_with_reserve`.
+    has_new_share: bool,
+    /// Of the last call that found such a share.
+    last_share_time: Duration,
+    /// A quorum with shares of the reserve has proved invalid.
+    has_invalid_reserve: bool,
     verified_signers: Vec<ValidatorIndex>,
     /// One aggregate per verified group. Groups stay whole, since their shares may be valid only in sum.
     verified_aggregates: Vec<BlsSignature>,
@@ -30,6 +36,9 @@ impl ShareCollector {
             unverified: Vec::new(),
             reserve: Vec::new(),
             reserve_time: None,
+            has_new_share: false,
+            last_share_time: Duration::ZERO,
+            has_invalid_reserve: false,
             verified_signers: Vec::new(),
             verified_aggregates: Vec::new(),
             invalid_signers: Vec::new(),
@@ -40,6 +49,7 @@ impl ShareCollector {
     pub fn insert_share(&mut self, signer: ValidatorIndex, signature: BlsSignature) {
         if self.senders.insert(signer) {
             self.unverified.push((signer, signature));
+            self.has_new_share = true;
         }
     }
 
@@ -53,23 +63,47 @@ impl ShareCollector {
     }
 
     /// Like `build_aggregate`, but uses the reserve once the other signers have had `delay` to supply a quorum.
+    /// If that gives an invalid aggregate, the search waits until no other share has arrived for `delay`: it takes a
+    /// pairing check per invalid share, during which the remaining signers would usually complete the quorum.
     pub fn build_aggregate_with_reserve(
         &mut self,
         committee: &Committee,
         now: Duration,
         delay: Duration,
     ) -> Option<AggregateSignature> {
-        loop {
-            if let Some(aggregate) = self.build_aggregate(committee) {
-                return Some(aggregate);
-            }
+        if std::mem::take(&mut self.has_new_share) {
+            self.last_share_time = now;
+        }
+        let invalid_count = self.invalid_signers.len();
+        let mut aggregate = self.build_aggregate(committee);
+        // The shares that have arrived during a search are still unread.
+        self.has_new_share = self.invalid_signers.len() > invalid_count;
+        while aggregate.is_none() {
             let missing_count = committee.get_quorum().saturating_sub(self.count_shares()).max(1);
             if missing_count > self.reserve.len() || *self.reserve_time.get_or_insert(now + delay) > now {
                 return None;
             }
-            // Only what a quorum needs, since a search among 333 shares would outlast a block.
-            self.unverified.extend(self.reserve.drain(..missing_count));
+            if self.last_share_time + delay <= now {
+                // Only what a quorum needs, since a search among 333 shares would outlast a block.
+                self.unverified.extend(self.reserve.drain(..missing_count));
+            } else if self.has_invalid_reserve || !self.accept_with_reserve(committee, missing_count) {
+                (self.has_invalid_reserve, self.reserve_time) = (true, Some(self.last_share_time + delay));
+                return None;
+            }
+            aggregate = self.build_aggregate(committee);
         }
+        aggregate
+    }
+
+    /// Verifies the unverified shares and `reserve_count` of the reserve in one check, without a search.
+    fn accept_with_reserve(&mut self, committee: &Committee, reserve_count: usize) -> bool {
+        let is_valid =
+            self.accept_group(committee, &[&self.unverified, &self.reserve[..reserve_count]].concat());
+        if is_valid {
+            self.unverified.clear();
+            self.reserve.drain(..reserve_count);
+        }
+        is_valid
     }
 
     /// When `build_aggregate_with_reserve` starts to use the reserve, if it has needed that.
@@ -176,24 +210,53 @@ mod tests {
 
     use super::*;
 
+    const DELAY: Duration = Duration::from_millis(5);
+    const MESSAGE: Digest = ByteArray([1; 32]);
+
+    fn create_committee() -> Committee {
+        Committee::new(generate_genesis(7, Digest::default(), Parameters::new(10, 0), 10, 1)).unwrap()
+    }
+
+    fn offer_share(collector: &mut ShareCollector, index: u16, is_valid: bool, is_proven: bool) {
+        let keys = NodeKeys::derive_from_seed(7, Peer::Validator(ValidatorIndex(index)));
+        let key = VoteSigner::new(FormatVersion::V2, &keys.bls).unwrap();
+        let signed = if is_valid { MESSAGE } else { Digest::default() };
+        collector.offer_share(ValidatorIndex(index), key.sign_share(&signed), is_proven);
+    }
+
     #[test]
     fn searches_the_reserve_only_as_far_as_a_quorum_needs() {
-        let genesis = generate_genesis(7, Digest::default(), Parameters::new(10, 0), 10, 1);
-        let (committee, message) = (Committee::new(genesis).unwrap(), ByteArray([1; 32]));
-        let mut collector = ShareCollector::new(message);
-        for signer in committee.list_validators() {
-            let key = VoteSigner::new(
-                FormatVersion::V2,
-                &NodeKeys::derive_from_seed(7, Peer::Validator(signer)).bls,
-            )
-            .unwrap();
-            let signed = if [0, 3].contains(&signer.0) { Digest::default() } else { message };
-            collector.offer_share(signer, key.sign_share(&signed), signer.0 >= 4);
-        }
-        let delay = Duration::from_millis(5);
-        assert_eq!(collector.build_aggregate_with_reserve(&committee, Duration::ZERO, delay), None);
-        assert_eq!(collector.get_reserve_time(), Some(delay));
-        assert!(collector.build_aggregate_with_reserve(&committee, delay, delay).is_some());
+        let (committee, mut collector) = (create_committee(), ShareCollector::new(MESSAGE));
+        (0..10).for_each(|index| offer_share(&mut collector, index, ![0, 3].contains(&index), index >= 4));
+        assert_eq!(collector.build_aggregate_with_reserve(&committee, Duration::ZERO, DELAY), None);
+        assert_eq!(collector.get_reserve_time(), Some(DELAY));
+        assert!(collector.build_aggregate_with_reserve(&committee, DELAY, DELAY).is_some());
         assert_eq!(collector.take_invalid_signers(), [ValidatorIndex(0)]);
+    }
+
+    #[test]
+    fn uses_a_valid_reserve_but_searches_no_invalid_one_while_other_shares_arrive() {
+        for is_reserve_valid in [true, false] {
+            let (committee, mut collector) = (create_committee(), ShareCollector::new(MESSAGE));
+            (0..3).for_each(|index| offer_share(&mut collector, index, is_reserve_valid, false));
+            (3..6).for_each(|index| offer_share(&mut collector, index, true, true));
+            let last_index = (6..10).find(|&index| {
+                offer_share(&mut collector, index, true, true);
+                let now = DELAY * u32::from(index) * 3 / 4;
+                collector.build_aggregate_with_reserve(&committee, now, DELAY).is_some()
+            });
+            assert_eq!(last_index, Some(if is_reserve_valid { 8 } else { 9 }));
+            assert_eq!(collector.take_invalid_signers(), []);
+        }
+    }
+
+    #[test]
+    fn time_of_a_search_does_not_count_as_time_without_shares() {
+        let (committee, mut collector) = (create_committee(), ShareCollector::new(MESSAGE));
+        (0..9).for_each(|index| offer_share(&mut collector, index, index > 2, index > 1));
+        for (now, expected) in [(Duration::ZERO, vec![2]), (2 * DELAY, vec![]), (3 * DELAY, vec![0, 1])] {
+            assert_eq!(collector.build_aggregate_with_reserve(&committee, now, DELAY), None);
+            assert!(collector.take_invalid_signers().iter().map(|signer| signer.0).eq(expected), "{now:?}");
+        }
     }
 }

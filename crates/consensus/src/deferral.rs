@@ -1,14 +1,17 @@
 //! Decides which of the current leader's certificates may stay unverified.
 //!
-//! A vote for a child of the validator's last vote, or of an ancestor that it voted for, is safe whether or not
-//! the certificate in between is valid, provided that a valid one binds it like a lock. `Safety` enforces that.
+//! A vote for a child of the validator's last vote, or of a sibling or ancestor of it that it voted for, is safe whether
+//! or not the certificate in between is valid, provided that a valid one binds it like a lock. `Safety` enforces that.
 //! The limits here bound the later checks, which `commit_checks` schedules.
 
+use std::collections::BTreeSet;
+
 use wildgate_types::limits::MAX_BUNDLE_PROPOSAL_COUNT;
-use wildgate_types::{QuorumCertificate, TokenBucket};
+use wildgate_types::{Block, QuorumCertificate, TokenBucket, ValidatorIndex};
 
 use crate::certificates::Certificates;
 use crate::context::Context;
+use crate::effects::Effects;
 
 /// Bounds the uncommitted chain if `epoch_length` does not.
 pub(crate) const MAX_DEFERRED_HEIGHT_COUNT: u64 = 80;
@@ -51,5 +54,47 @@ impl Deferral {
             self.pace.charge_cost(context.now, interval);
         }
         is_deferred
+    }
+}
+
+/// The deferred certificates that voters have shown this leader in one view. One check here replaces one by each voter.
+#[derive(Default)]
+pub(crate) struct ShownCertificates {
+    senders: BTreeSet<ValidatorIndex>,
+    /// One per sender that was left to verify its own.
+    unchecked: Vec<QuorumCertificate>,
+    invalid: Vec<QuorumCertificate>,
+}
+
+impl ShownCertificates {
+    /// Returns `false` if `sender` has shown a certificate before.
+    pub fn insert_sender(&mut self, sender: ValidatorIndex) -> bool {
+        self.senders.insert(sender)
+    }
+
+    /// Verifies and applies `certificate` if it is the highest, and its block is stored or among `blocks`. The sender of
+    /// an invalid one is not to blame. So each doubles the senders that a check needs, which bounds them by `log2(n) + 1`.
+    pub fn check_certificate(
+        &mut self,
+        certificate: QuorumCertificate,
+        blocks: &[Block],
+        certificates: &mut Certificates,
+        effects: &mut Effects,
+    ) {
+        if certificate.vote.rank <= certificates.get_highest().vote.rank
+            || self.invalid.contains(&certificate)
+        {
+            return;
+        }
+        let sender_count = 1 + self.unchecked.iter().filter(|&other| *other == certificate).count();
+        if sender_count < 1 << self.invalid.len() {
+            return self.unchecked.push(certificate);
+        }
+        let result = if certificates.contains_block(&certificate.vote.block) {
+            certificates.accept_certificate(&certificate, effects)
+        } else {
+            certificates.accept_branch(blocks, &certificate, effects)
+        };
+        self.invalid.extend(result.is_err().then_some(certificate));
     }
 }

@@ -4,8 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wildgate_types::{Committee, Misconduct, ValidatorIndex, Vote, verify_votes};
 
+use crate::context::Context;
 use crate::effects::Effects;
 use crate::interface::Violation;
+use crate::postponed_checks::compute_check_time;
+use crate::timers::{Timer, Timers};
 
 #[derive(Default)]
 pub(crate) struct MisconductReporter {
@@ -13,18 +16,32 @@ pub(crate) struct MisconductReporter {
     reported: BTreeSet<(ValidatorIndex, &'static str)>,
     /// Conflicting votes whose signatures are not yet checked.
     double_votes: BTreeMap<ValidatorIndex, [Vote; 2]>,
+    /// The same for proposals, until `Timer::MisconductCheck`.
+    double_proposals: BTreeMap<ValidatorIndex, [Vote; 2]>,
 }
 
 impl MisconductReporter {
-    pub fn report_double_proposal(
+    /// Many voters get a double proposal at once, and their timeouts must not wait for its two pairing checks.
+    pub fn insert_double_proposal(
         &mut self,
-        committee: &Committee,
+        context: &Context,
         validator: ValidatorIndex,
         votes: [Vote; 2],
-        effects: &mut Effects,
+        timers: &mut Timers,
     ) {
-        let misconduct = Misconduct::DoubleProposal { validator, votes };
-        self.report_conflict(committee, misconduct, validator, &votes, effects);
+        if self.double_proposals.is_empty() {
+            timers.set_timer(Timer::MisconductCheck, compute_check_time(context));
+        }
+        self.double_proposals.entry(validator).or_insert(votes);
+    }
+
+    pub fn report_due_double_proposals(&mut self, committee: &Committee, effects: &mut Effects) {
+        while effects.timers.has_expired(Timer::MisconductCheck)
+            && let Some((validator, votes)) = self.double_proposals.pop_first()
+        {
+            let misconduct = Misconduct::DoubleProposal { validator, votes };
+            self.report_conflict(committee, misconduct, validator, &votes, effects);
+        }
     }
 
     pub fn insert_double_vote(&mut self, validator: ValidatorIndex, votes: [Vote; 2]) {

@@ -18,6 +18,8 @@ use crate::timing::{BURST_BLOCK_COUNT, RETRANSMISSION_INTERVAL};
 
 /// In grace periods: how long votes may still arrive after a refusal.
 const REFUSAL_FACTOR: u32 = 2;
+/// Votes that keep arriving extend that time by at most this factor, since hostile validators can space theirs.
+const MAX_EXTENSION_FACTOR: u32 = 3;
 /// Until the second copy of the empty block that follows failed views. While no vote is late, a producer ends such a view
 /// before `RETRANSMISSION_INTERVAL`. A vote that only this copy brings is late, so later views have time for more copies.
 const EARLY_RESEND_INTERVAL: Duration = Duration::from_millis(300);
@@ -35,6 +37,7 @@ pub(crate) struct OpenProposal {
     first_votes: BTreeMap<ValidatorIndex, Vote>,
     refusers: BTreeSet<ValidatorIndex>,
     start_time: Duration,
+    last_vote_time: Duration,
     has_probed: bool,
 }
 
@@ -49,6 +52,7 @@ impl OpenProposal {
             first_votes: BTreeMap::new(),
             refusers: BTreeSet::new(),
             start_time: context.now,
+            last_vote_time: context.now,
             has_probed: false,
         }
     }
@@ -62,7 +66,8 @@ impl OpenProposal {
     }
 
     /// Returns `sender`'s first vote at this rank, if `vote` conflicts with it.
-    pub fn record_vote(&mut self, sender: ValidatorIndex, vote: Vote) -> Option<Vote> {
+    pub fn record_vote(&mut self, now: Duration, sender: ValidatorIndex, vote: Vote) -> Option<Vote> {
+        self.last_vote_time = now;
         let first_vote = *self.first_votes.entry(sender).or_insert(vote);
         (first_vote.data != vote.data).then_some(first_vote)
     }
@@ -96,11 +101,14 @@ impl OpenProposal {
         self.refusers.insert(sender);
     }
 
-    /// When a quorum of votes should have arrived.
+    /// When a quorum of votes should have arrived. While votes arrive, a replacement would only wait behind the others.
     fn get_late_time(&self, context: &Context) -> Duration {
         let is_first_block = self.get_parent_certificate().vote.rank.view < context.view;
         let attempt_count = if is_first_block { self.proposal.block.rank.step } else { 1 };
-        self.start_time + context.timing.get_grace_period() * REFUSAL_FACTOR * attempt_count
+        let grace_period = context.timing.get_grace_period();
+        let timeout = grace_period * REFUSAL_FACTOR * attempt_count;
+        (self.last_vote_time + grace_period)
+            .clamp(self.start_time + timeout, self.start_time + timeout * MAX_EXTENSION_FACTOR)
     }
 
     /// Whether to give this proposal up for one on `highest`. Hostile validators can show ever higher

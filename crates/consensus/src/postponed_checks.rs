@@ -17,6 +17,12 @@ use crate::timing::RETRANSMISSION_INTERVAL;
 /// The spread grows by this much with each validator, up to `RETRANSMISSION_INTERVAL`.
 const SPREAD_PER_VALIDATOR: Duration = Duration::from_millis(10);
 
+/// When this validator runs a check whose cause may have reached all validators just now.
+pub(crate) fn compute_check_time(context: &Context) -> Duration {
+    let spread = SPREAD_PER_VALIDATOR * context.committee.get_validator_count() as u32;
+    context.now + spread.min(RETRANSMISSION_INTERVAL).mul_f64(get_spread_fraction(context))
+}
+
 #[derive(Default)]
 pub(crate) struct PostponedChecks {
     /// Until then, followers' certificates wait.
@@ -35,6 +41,10 @@ impl PostponedChecks {
         now < self.end_time
     }
 
+    pub fn has_sync_info(&self, sender: ValidatorIndex) -> bool {
+        self.sync_infos.contains_key(&sender)
+    }
+
     pub fn insert_sync_info(
         &mut self,
         context: &Context,
@@ -43,9 +53,7 @@ impl PostponedChecks {
         timers: &mut Timers,
     ) {
         if self.sync_infos.is_empty() {
-            let spread = SPREAD_PER_VALIDATOR * context.committee.get_validator_count() as u32;
-            let delay = spread.min(RETRANSMISSION_INTERVAL).mul_f64(get_spread_fraction(context));
-            timers.set_timer(Timer::PostponedCheck, context.now + delay);
+            timers.set_timer(Timer::PostponedCheck, compute_check_time(context));
         }
         self.sync_infos.insert(sender, sync_info);
     }

@@ -8,6 +8,7 @@ use wildgate_types::{Block, Message, ProducerId, QuorumCertificate, Rank, Valida
 use crate::block_pacer::BlockPacer;
 use crate::certificates::Certificates;
 use crate::context::Context;
+use crate::deferral::ShownCertificates;
 use crate::draft::{Draft, Pools};
 use crate::effects::{Effects, Volatile};
 use crate::interface::{Event, Violation};
@@ -44,10 +45,7 @@ pub(crate) struct Proposer {
     has_new_certificate: bool,
     /// Their votes are ignored for the rest of the view, so each costs at most one search.
     invalid_signers: BTreeSet<ValidatorIndex>,
-    /// The validators that have shown a deferred certificate.
-    deferred_senders: BTreeSet<ValidatorIndex>,
-    /// One of those was invalid. Its sender is not to blame, so the further ones are left to their senders.
-    has_invalid_deferred: bool,
+    shown_certificates: ShownCertificates,
     /// A recovering validator is waiting for a later epoch.
     pub has_recovering_peer: bool,
 }
@@ -90,7 +88,7 @@ impl Proposer {
         if vote.data.rank != open.get_vote_data().rank {
             return false;
         }
-        if let Some(first_vote) = open.record_vote(sender, vote) {
+        if let Some(first_vote) = open.record_vote(context.now, sender, vote) {
             misconduct.insert_double_vote(sender, [first_vote, vote]);
         }
         if vote.data == *open.get_vote_data() && !self.invalid_signers.contains(&sender) {
@@ -109,24 +107,22 @@ impl Proposer {
         }
     }
 
-    /// Takes `certificate` as a refusal if it is valid and its block is stored. Otherwise repeats the proposal,
+    /// Takes `certificate` as a refusal if it is valid and its block is stored or among `blocks`. Otherwise repeats the proposal,
     /// which makes `sender` verify the certificate, and then vote or show the blocks.
     pub fn handle_deferred_certificate(
         &mut self,
         sender: ValidatorIndex,
         certificate: QuorumCertificate,
+        blocks: &[Block],
         certificates: &mut Certificates,
         effects: &mut Effects,
     ) {
         let Some(open) = &mut self.open else { return };
         let rank = certificate.vote.rank;
-        if rank <= open.get_parent_certificate().vote.rank || !self.deferred_senders.insert(sender) {
+        if rank <= open.get_parent_certificate().vote.rank || !self.shown_certificates.insert_sender(sender) {
             return;
         }
-        let may_verify = !self.has_invalid_deferred && certificates.contains_block(&certificate.vote.block);
-        if rank > certificates.get_highest().vote.rank && may_verify {
-            self.has_invalid_deferred = certificates.accept_certificate(&certificate, effects).is_err();
-        }
+        self.shown_certificates.check_certificate(certificate, blocks, certificates, effects);
         if rank <= certificates.get_highest().vote.rank {
             open.record_refusal(sender);
         } else {

@@ -10,6 +10,9 @@ use wildgate_types::{
 use crate::effects::{Effects, Volatile};
 use crate::interface::VoteRefusal;
 
+/// Bounds `Safety::last_votes` while views fail.
+const MAX_SIBLING_VOTE_COUNT: usize = 8;
+
 /// An unverified certificate for one of this validator's votes.
 struct DeferredCertificate {
     certificate: QuorumCertificate,
@@ -26,9 +29,9 @@ pub(crate) struct Safety {
     /// At most the rank of the highest certificate. A certificate that is merely shown does not raise it, or a
     /// coalition could void each proposal of an honest leader by revealing another one.
     lock_rank: Rank,
-    /// The last vote since this start.
-    last_vote: Option<VoteData>,
-    /// Above the highest certificate, in ascending rank. Those that a vote relies on are durable inside the block
+    /// The latest votes since this start that are for children of one block, oldest first.
+    last_votes: Vec<VoteData>,
+    /// Above the highest certificate, in ascending rank; those of one rank are for one vote. Those that a vote relies on are durable inside the block
     /// that was voted for.
     deferred: Vec<DeferredCertificate>,
     /// Votes that `state` lacks may have been signed elsewhere with the same key.
@@ -56,7 +59,7 @@ impl Safety {
             state,
             is_persisted,
             lock_rank,
-            last_vote: None,
+            last_votes: Vec::new(),
             deferred: Vec::new(),
             is_key_shared: false,
         }
@@ -83,10 +86,19 @@ impl Safety {
         &self.get_highest_deferred().unwrap_or(self.get_highest_certificate()).vote
     }
 
-    /// Takes an unverified certificate only for the last vote, so that the next vote continues it.
+    pub fn get_last_vote(&self) -> Option<&VoteData> {
+        self.last_votes.last()
+    }
+
+    /// Takes an unverified certificate only for the last vote or for an earlier one with the same parent, so that the
+    /// next vote is for a descendant of that parent too. It also takes another leader's certificate for the highest deferred
+    /// vote, since the previous one may have been forged.
     pub fn defer_certificate(&mut self, sender: ValidatorIndex, certificate: &QuorumCertificate) -> bool {
+        let vote = &certificate.vote;
+        let is_replacement =
+            self.deferred.last().is_some_and(|last| last.certificate.vote == *vote && last.sender != sender);
         let is_allowed =
-            self.last_vote == Some(certificate.vote) && certificate.vote.rank > self.get_highest_vote().rank;
+            is_replacement || (self.last_votes.contains(vote) && vote.rank > self.get_highest_vote().rank);
         if is_allowed {
             self.deferred.push(DeferredCertificate { certificate: certificate.clone(), sender });
         }
@@ -202,7 +214,9 @@ impl Safety {
             self.raise_lock(parent_rank);
         }
         self.raise_last_voted(data.rank);
-        self.last_vote = Some(data);
+        self.last_votes.retain(|vote| vote.parent == data.parent);
+        self.last_votes.drain(..self.last_votes.len().saturating_sub(MAX_SIBLING_VOTE_COUNT - 1));
+        self.last_votes.push(data);
         Ok(())
     }
 

@@ -44,6 +44,7 @@ pub(crate) fn read_segment(
 }
 
 /// `committed` with the uncommitted blocks up to the one that `certificate` certifies, unless `committed` ends below them.
+/// A follower adds that block's descendants up to its last vote, since the requester may have verified a higher certificate.
 pub(crate) fn build_sync_response(
     context: &Context,
     certificates: &Certificates,
@@ -53,11 +54,29 @@ pub(crate) fn build_sync_response(
     let height = certificates.get_chain().get_height();
     let is_truncated =
         committed.as_ref().is_some_and(|segment| segment.proof.get_committed_height() < height);
-    let path = certificates.find_path(certificate.vote.block).filter(|_| !is_truncated);
-    let uncommitted = path.into_iter().flatten().cloned().collect();
+    let path = certificates.find_path(certificate.vote.block).unwrap_or_default();
+    let last_vote = certificates.get_safety().get_last_vote().filter(|_| !context.is_leader());
+    let voted_path = last_vote.and_then(|vote| certificates.find_path(vote.block));
+    let path = voted_path.filter(|voted| count_shared_blocks(voted, &path) == path.len()).unwrap_or(path);
+    let uncommitted = path.into_iter().filter(|_| !is_truncated).cloned().collect();
     let sync_info =
         SyncInfo { highest_certificate: certificate.clone(), ..certificates.build_sync_info(context.view) };
     Message::SyncResponse(SyncResponse { committed, uncommitted, sync_info })
+}
+
+fn count_shared_blocks(path: &[&Block], other_path: &[&Block]) -> usize {
+    path.iter().zip(other_path).take_while(|&(&block, &other)| std::ptr::eq(block, other)).count()
+}
+
+/// The uncommitted blocks up to the one that `certificate` certifies, without the block of `parent` and its ancestors.
+pub(crate) fn list_unshared_blocks(
+    certificates: &Certificates,
+    certificate: &QuorumCertificate,
+    parent: &QuorumCertificate,
+) -> Vec<Block> {
+    let [path, parent_path] =
+        [certificate, parent].map(|end| certificates.find_path(end.vote.block).unwrap_or_default());
+    path[count_shared_blocks(&path, &parent_path)..].iter().copied().cloned().collect()
 }
 
 /// The reply to a proposal on `parent`, which is below the lock: the highest certificate, with those of its
@@ -67,11 +86,7 @@ pub(crate) fn build_refusal(
     certificates: &Certificates,
     parent: &QuorumCertificate,
 ) -> Message {
-    let path = certificates.find_path(certificates.get_highest().vote.block).unwrap_or_default();
-    let parent_path = certificates.find_path(parent.vote.block).unwrap_or_default();
-    let shared_count =
-        path.iter().zip(parent_path).take_while(|&(&own, other)| std::ptr::eq(own, other)).count();
-    let uncommitted = path.into_iter().skip(shared_count).cloned().collect();
+    let uncommitted = list_unshared_blocks(certificates, certificates.get_highest(), parent);
     let sync_info = certificates.build_sync_info(context.view);
     Message::SyncResponse(SyncResponse { committed: None, uncommitted, sync_info })
 }

@@ -74,6 +74,10 @@ impl BlockSync {
         !self.claims.is_empty() || certificates.is_behind()
     }
 
+    pub fn has_claim(&self, sender: ValidatorIndex) -> bool {
+        self.claims.contains_key(&sender)
+    }
+
     pub fn was_asked(&self, source: ValidatorIndex) -> bool {
         self.asked_sources.contains(&source)
     }

@@ -30,6 +30,8 @@ pub(crate) enum Timer {
     CommitCheck,
     /// The validator verifies the certificates that followers have sent since a forgery.
     PostponedCheck,
+    /// The validator verifies the signatures of double proposals.
+    MisconductCheck,
 }
 
 pub(crate) struct Timers {

@@ -1,13 +1,19 @@
 //! Classifies proposals, and votes for the accepted one.
 
 use wildgate_beacon::AttestationPool;
-use wildgate_types::{Blob, Block, BlockData, LogRecord, Message, Proposal, Rank, Shard, Vote, VoteData};
+use wildgate_types::{
+    Blob, Block, BlockData, LogRecord, Message, Proposal, QuorumCertificate, Rank, Shard, Vote, VoteData,
+};
 
 use crate::certificates::Certificates;
 use crate::chain::{BlockError, Shortcuts, is_within_block_limits};
 use crate::context::Context;
 use crate::effects::{Effects, Volatile};
 use crate::interface::{Violation, VoteRefusal};
+use crate::serving::list_unshared_blocks;
+
+/// Of the blocks that accompany a deferred certificate. All voters may send one at once, and a relay takes replies of 4 KiB.
+const MAX_SHOWN_BLOCK_BYTES: usize = 3 << 10;
 
 pub(crate) enum ProposalDecision {
     /// Vote if the parent's certificate and the contents are valid.
@@ -109,10 +115,21 @@ impl Voter {
         (!is_newer).then_some(ProposalDecision::IgnoreStale)
     }
 
-    pub fn show_deferred(&mut self, context: &Context, certificates: &Certificates, effects: &mut Effects) {
+    /// `parent` is that of the leader's proposal.
+    pub fn show_deferred(
+        &mut self,
+        context: &Context,
+        certificates: &Certificates,
+        parent: &QuorumCertificate,
+        effects: &mut Effects,
+    ) {
         self.has_shown_deferred = true;
         if let Some(certificate) = certificates.get_safety().get_highest_deferred() {
-            effects.send_message([context.leader], Message::DeferredCertificate(certificate.clone()));
+            let mut blocks = list_unshared_blocks(certificates, certificate, parent);
+            if blocks.iter().map(Block::count_encoded_bytes).sum::<usize>() > MAX_SHOWN_BLOCK_BYTES {
+                blocks.clear();
+            }
+            effects.send_message([context.leader], Message::DeferredCertificate(certificate.clone(), blocks));
         }
     }
 

@@ -219,7 +219,7 @@ impl Broadcast {
         )?;
         let message = borsh::from_slice(&bytes).ok().filter(|reply| self.topic.is_answered_by(reply))?;
         self.pending.remove(member);
-        if matches!(message, Message::DeferredCertificate(_)) {
+        if matches!(message, Message::DeferredCertificate(..)) {
             self.deferring_members.insert(*member);
         }
         if (self.member_count - self.pending.len()) * TIMED_MEMBER_DIVISOR >= self.member_count {

@@ -41,7 +41,7 @@ impl Topic {
         match (self, message) {
             (Self::Proposal(rank), Message::Vote(vote)) => vote.data.rank == rank,
             // After a hostile view, all validators may refuse the next leader's first proposal.
-            (Self::Proposal(_), Message::DeferredCertificate(_) | Message::SyncResponse(_)) => true,
+            (Self::Proposal(_), Message::DeferredCertificate(..) | Message::SyncResponse(_)) => true,
             (Self::Probe(id), Message::ProbeReply { probe_id, .. }) => id == *probe_id,
             (Self::Preview(first_round), Message::PreviewVerified { round }) => first_round == *round,
             (Self::BacklogNotice, Message::BacklogNotice { .. }) => true,

@@ -25,8 +25,9 @@ pub enum Message {
     /// A new certificate, or the reply to a message from an older view. A producer sends it to a new leader after
     /// the last batch of its backlog.
     SyncInfo(SyncInfo),
-    /// The reply to a proposal below a certificate that the sender has not verified. It may be invalid.
-    DeferredCertificate(QuorumCertificate),
+    /// The reply to a proposal below a certificate that the sender has not verified. It may be invalid. The blocks end
+    /// in the one that it certifies, and are those that the leader may lack; large ones are omitted.
+    DeferredCertificate(QuorumCertificate, Vec<Block>),
     StatusRequest {
         nonce: u64,
     },
@@ -232,7 +233,7 @@ impl SyncInfo {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SyncResponse {
     pub committed: Option<CommittedSegment>,
-    /// The uncommitted blocks up to the one that `sync_info.highest_certificate` certifies.
+    /// The uncommitted blocks up to the one that `sync_info.highest_certificate` certifies, or up to a descendant of it.
     pub uncommitted: Vec<Block>,
     pub sync_info: SyncInfo,
 }

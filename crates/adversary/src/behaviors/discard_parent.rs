@@ -53,7 +53,7 @@ impl Attack for DiscardParent {
         }
         if let Input::Message(
             sender,
-            Message::SyncInfo(_) | Message::SyncResponse(_) | Message::DeferredCertificate(_),
+            Message::SyncInfo(_) | Message::SyncResponse(_) | Message::DeferredCertificate(..),
         ) = &input
             && let Some((recipients, message)) = attempt.held_proposals.remove_entry(&vec![*sender])
         {

@@ -82,7 +82,7 @@ fn build_deferred_claim(context: &AttackContext<'_>, block: &Block) -> Message {
     let vote = block.build_vote_data();
     let signature = context.sign_vote(vote).signature;
     let aggregate = AggregateSignature { signature, ..block.parent_certificate.aggregate.clone() };
-    Message::DeferredCertificate(QuorumCertificate { vote, aggregate })
+    Message::DeferredCertificate(QuorumCertificate { vote, aggregate }, Vec::new())
 }
 
 impl FloodCertificates {
@@ -105,7 +105,7 @@ impl FloodCertificates {
         let message = match self.burst_count % 6 {
             0 => Message::SyncInfo(sync_info),
             1 => Message::Status { nonce: 0, sync_info, last_voted: Default::default() },
-            2 => Message::DeferredCertificate(sync_info.highest_certificate),
+            2 => Message::DeferredCertificate(sync_info.highest_certificate, Vec::new()),
             3 => Message::StatusRequest { nonce: 0 },
             4 => Message::SyncRequest { first_height: block.get_height() },
             _ => {

@@ -3,7 +3,7 @@
 //!
 //! It sends honest validators no vote, timeout or block, so an honest leader needs every honest vote if there
 //! are `f` such validators. Colluders exchange the hidden branch as a `SyncResponse` whose last block is a
-//! child of the certified one, which no replica sends.
+//! child of the certified one and has no time, which no replica sends.
 
 use std::time::Duration;
 
@@ -56,7 +56,7 @@ impl HideBlock {
                 let index = self.branch.iter().position(|block| block.parent_certificate == certificate);
                 build_sync_response(&self.branch[..index.unwrap_or(0)], &certificate)
             }
-            0 => Message::DeferredCertificate(certificate),
+            0 => Message::DeferredCertificate(certificate, Vec::new()),
             1 => build_sync_response(&[], &certificate),
             _ => Message::SyncInfo(build_sync_info(certificate)),
         };
@@ -156,6 +156,7 @@ impl Attack for HideBlock {
             {
                 if let Some(last) = uncommitted.last()
                     && last.parent_certificate == sync_info.highest_certificate
+                    && last.proposer_time_ms == 0
                 {
                     context.send_unconditional_vote(*sender, last);
                     self.branch.clone_from(uncommitted);

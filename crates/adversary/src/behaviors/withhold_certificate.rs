@@ -24,7 +24,7 @@ fn reveals_certificate(message: &Message) -> bool {
     match message {
         Message::Proposal(proposal) => proposal.block.rank.step > 2,
         Message::SyncInfo(_)
-        | Message::DeferredCertificate(_)
+        | Message::DeferredCertificate(..)
         | Message::Status { .. }
         | Message::SyncResponse(_)
         | Message::Progress(_) => true,

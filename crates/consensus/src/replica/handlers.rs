@@ -104,11 +104,12 @@ impl Replica {
                 self.startup.record_status(sender, nonce, last_voted);
             }
             Message::SyncResponse(response) => self.handle_sync_response(sender, &response)?,
-            Message::DeferredCertificate(certificate) => {
+            Message::DeferredCertificate(certificate, blocks) => {
                 if let Some(proposer) = &mut self.proposer {
                     proposer.handle_deferred_certificate(
                         sender,
                         certificate,
+                        &blocks,
                         &mut self.certificates,
                         &mut self.effects,
                     );
@@ -206,7 +207,8 @@ impl Replica {
             || self.budgets.allows_checks(self.context.now, Peer::Validator(sender))
     }
 
-    /// Whether the certificates of `sender` wait for this validator's offset. A change of leader or a start never waits.
+    /// Whether the certificates of `sender` wait for this validator's offset. A start never waits, nor does a change of leader
+    /// that no producer would announce.
     fn must_postpone_checks(&mut self, sender: ValidatorIndex) -> bool {
         let context = &self.context;
         if !self.postponed_checks.has_recent_forgery(context.now)
@@ -216,9 +218,13 @@ impl Replica {
         }
         let incoming_leader = self.view.load_incoming_leader(context, &self.certificates);
         let is_leader = |index| context.is_current_or_next_leader(index) || incoming_leader == Some(index);
+        // A producer sends its timeout certificate to all validators, which makes the check of the next leader's needless.
+        let is_unannounced = incoming_leader == Some(sender) || self.publisher.get_first_producer().is_none();
         // Each probe would otherwise let the next leader repeat its forgery.
-        let is_urgent = is_leader(sender)
-            && (sender == context.leader || self.budgets.allows_checks(context.now, sender.into()));
+        let is_urgent = sender == context.leader
+            || (is_leader(sender)
+                && is_unannounced
+                && self.budgets.allows_checks(context.now, sender.into()));
         !is_urgent && !is_leader(context.index)
     }
 
@@ -365,11 +371,22 @@ impl Replica {
             return Ok(());
         }
         let previous_height = self.get_chain().get_height();
-        if let Some(segment) = committed {
-            self.certificates.accept_segment(segment, &mut self.effects)?;
-        }
-        self.certificates.accept_branch(uncommitted, &sync_info.highest_certificate, &mut self.effects)?;
         let has_full_segment = committed.as_ref().is_some_and(|segment| segment.is_full());
+        // A voter needs only the blocks. Its scheduled check commits them, at another time than those of the other voters.
+        let may_defer_commit = self.startup.can_vote(&self.certificates) && !has_full_segment;
+        let (certificates, effects) = (&mut self.certificates, &mut self.effects);
+        if may_defer_commit {
+            let blocks = committed.iter().flat_map(|segment| &segment.blocks).chain(uncommitted);
+            certificates.accept_target_branch(blocks, effects);
+        }
+        if let Some(segment) = committed
+            && (!may_defer_commit
+                || certificates.is_behind()
+                || !certificates.contains_block(&segment.proof.child.get_parent()))
+        {
+            certificates.accept_segment(segment, effects)?;
+        }
+        certificates.accept_branch(uncommitted, &sync_info.highest_certificate, effects)?;
         self.sync.record_response(
             self.context.now,
             sender,

@@ -7,6 +7,7 @@ use wildgate_types::{
 };
 
 use super::Replica;
+use crate::budgets::ViewReply;
 use crate::serving::{self};
 
 impl Replica {
@@ -50,7 +51,7 @@ impl Replica {
 
     pub(super) fn reply_with_sync_info(&mut self, recipient: ValidatorIndex) {
         if self.context.is_sampled_for(recipient)
-            && self.budgets.reserve_reply(self.context.now, Peer::Validator(recipient))
+            && self.budgets.reserve_view_reply(&self.context, recipient.into(), ViewReply::SyncInfo)
         {
             self.effects.send_message([recipient], Message::SyncInfo(self.build_sync_info()));
         }
@@ -70,10 +71,12 @@ impl Replica {
         }
     }
 
-    /// Asks a peer that acts in a later view for its sync info.
+    /// Asks a peer that acts in a later view for its sync info, unless that is waiting or will come with blocks.
     pub(super) fn request_status(&mut self, recipient: ValidatorIndex) {
         if !self.certificates.is_behind()
-            && self.budgets.reserve_reply(self.context.now, Peer::Validator(recipient))
+            && !self.sync.has_claim(recipient)
+            && !self.postponed_checks.has_sync_info(recipient)
+            && self.budgets.reserve_view_reply(&self.context, recipient.into(), ViewReply::StatusRequest)
         {
             self.effects.send_message([recipient], self.startup.build_status_request());
         }
@@ -86,7 +89,8 @@ impl Replica {
             return;
         }
         if self.budgets.reserve_status_check(self.context.now) {
-            self.certificates.verify_deferred(&mut self.effects);
+            // A commit costs little more than one certificate, and replaces the next scheduled check.
+            self.certificates.verify_commit(&mut self.effects);
         }
         let (sync_info, last_voted) =
             (self.build_sync_info(), self.certificates.get_voting_state().last_voted);

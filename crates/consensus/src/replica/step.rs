@@ -50,6 +50,7 @@ impl Replica {
                 self.send_probe_reply(producer, probe_id);
             }
         }
+        self.misconduct.report_due_double_proposals(&self.context.committee, &mut self.effects);
         self.commit_checks.advance_schedule(&self.context, &mut self.certificates, &mut self.effects);
         let Pools { round_checks, attestations, .. } = &mut self.pools;
         round_checks.advance_window(
@@ -200,13 +201,15 @@ impl Replica {
                     effects.send_message([sender], refusal);
                 }
             }
-            ProposalDecision::ReplyWithDeferred => self.voter.show_deferred(context, certificates, effects),
+            ProposalDecision::ReplyWithDeferred => {
+                self.voter.show_deferred(context, certificates, &proposal.block.parent_certificate, effects)
+            }
             ProposalDecision::VerifyDeferred => {
                 certificates.verify_deferred_above(proposal.block.parent_certificate.vote.rank, effects);
                 self.process_proposal(proposal);
             }
             ProposalDecision::DoubleProposal(votes) => {
-                self.misconduct.report_double_proposal(&context.committee, sender, *votes, effects);
+                self.misconduct.insert_double_proposal(context, sender, *votes, &mut effects.timers);
                 effects.report_violation(sender, Violation::DoubleProposal(rank));
             }
             ProposalDecision::NotLeader => effects.report_violation(sender, Violation::NotLeader(rank)),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wildgate_consensus::{Event, Input};
-use wildgate_types::{BeaconMode, Height, Message, Proposal, Rank, SyncInfo, Timeout};
+use wildgate_types::{BeaconMode, Height, Message, ProducerId, Proposal, Rank, SyncInfo, Timeout};
 
 use crate::fixture::*;
 
@@ -90,6 +90,59 @@ fn certificate_is_checked_at_once_without_a_recent_forgery_or_from_the_next_lead
         fixture.deliver_timeout_certificate(sender, true);
         assert_eq!(fixture.replica.get_view().attempt, expected_attempt, "sender {sender} after {pause_s} s");
     }
+}
+
+#[test]
+fn next_leader_waits_for_the_certificate_of_a_connected_producer_after_a_forgery() {
+    let mut fixture = start_voter();
+    fixture.handle_input(Input::Connected(ProducerId(0).into()));
+    fixture.deliver_timeout_certificate(2, false);
+    let timeout_certificate = Some(fixture.sign_timeout_certificate(get_view(0), get_view(0)));
+    let proposal = Proposal { timeout_certificate, ..fixture.build_proposal(1, false) };
+    fixture.deliver_message(1, Message::Proposal(proposal));
+    assert_eq!((fixture.replica.get_view().attempt, fixture.list_sent("status_request").len()), (0, 0));
+    fixture.run_for(MAX_POSTPONEMENT);
+    assert_eq!((fixture.replica.get_view().attempt, fixture.list_sent("vote").len()), (1, 2));
+}
+
+#[test]
+fn double_proposal_causes_a_timeout_at_once_and_its_proof_is_verified_later() {
+    let has_proof =
+        |fixture: &Fixture| fixture.events.iter().any(|event| matches!(event, Event::Misconduct(_)));
+    let mut fixture = Fixture::start_replica(10, 9);
+    let genesis = fixture.certificate.clone();
+    for has_batch in [false, true] {
+        fixture.certificate = genesis.clone();
+        let proposal = fixture.build_proposal(0, has_batch);
+        fixture.deliver_message(0, Message::Proposal(proposal));
+    }
+    assert!(fixture.find_timeout_cause().is_some() && !has_proof(&fixture));
+    fixture.run_for(MAX_POSTPONEMENT);
+    assert!(has_proof(&fixture));
+}
+
+#[test]
+fn peer_in_another_view_gets_one_reply_of_each_kind_per_second() {
+    let mut fixture = start_voter();
+    fixture.deliver_timeout_certificate(1, true);
+    let proposal = fixture.build_proposal(1, false);
+    fixture.deliver_message(1, Message::Proposal(proposal));
+    let later_proposal = fixture.build_proposal(3, false);
+    fixture.sent.clear();
+    for _ in 0..15 {
+        fixture.deliver_timeouts([3], get_view(0));
+        fixture.deliver_message(3, Message::Proposal(later_proposal.clone()));
+        fixture.run_for(SECOND / 10);
+    }
+    assert_eq!(["sync_info", "status_request"].map(|kind| fixture.list_sent(kind).len()), [2, 2]);
+}
+
+#[test]
+fn check_for_a_status_request_also_commits() {
+    let mut fixture = start_voter();
+    (0..3).for_each(|_| fixture.propose_block(false));
+    fixture.deliver_message(3, STATUS_REQUEST);
+    assert_eq!(fixture.replica.get_chain().get_height(), Height(2));
 }
 
 #[test]

@@ -158,6 +158,10 @@ impl Fixture {
         matching.map(|(time, envelope)| (*time, envelope.recipients.len())).collect()
     }
 
+    pub fn get_last_message(&self) -> Option<&Message> {
+        self.sent.last().map(|(_, envelope)| &envelope.message)
+    }
+
     pub fn find_timeout_cause(&self) -> Option<TimeoutCause> {
         self.events.iter().find_map(|event| match event {
             Event::TimedOut { cause, .. } => Some(*cause),

@@ -230,8 +230,47 @@ fn higher_certificate_replaces_no_proposal_until_a_voter_refuses() {
     assert_eq!(fixture.replica.build_sync_info().highest_certificate, certificate);
     fixture.run_for(4 * INTERVAL);
     assert_eq!(count_proposals(&fixture), 1);
-    fixture.deliver_message(2, Message::DeferredCertificate(certificate.clone()));
+    fixture.deliver_message(2, Message::DeferredCertificate(certificate.clone(), Vec::new()));
     assert_eq!(get_last_block(&fixture).parent_certificate, certificate);
+}
+
+#[test]
+fn refused_proposal_stays_while_its_votes_arrive_but_not_for_longer_than_a_limit() {
+    for (vote_count, expected_delay) in [(0, INTERVAL / 2), (4, INTERVAL), (10, INTERVAL * 3 / 2)] {
+        let mut fixture = Fixture::start_replica(19, 1);
+        fixture.deliver_timeout_certificate(18, true);
+        wait_for_first_proposal(&mut fixture);
+        deliver_batch(&mut fixture, 0);
+        let start_time = fixture.now;
+        deliver_refusals(&mut fixture, 2..3);
+        let is_replaced = |fixture: &Fixture| count_proposals(fixture) > 1;
+        for attempt in 3..3 + vote_count {
+            fixture.run_until(INTERVAL * 3 / 16, is_replaced);
+            deliver_votes(&mut fixture, [attempt]);
+        }
+        fixture.run_until(SECOND, is_replaced);
+        assert_eq!(fixture.now - start_time, expected_delay);
+    }
+}
+
+#[test]
+fn leader_verifies_a_deferred_certificate_with_its_block_and_needs_two_senders_after_an_invalid_one() {
+    for (invalid_count, expected_count) in [(0, 1), (1, 2)] {
+        let mut fixture = start_second_leader();
+        let blocks = vec![fixture.build_block(0, Vec::new())];
+        let certificate = fixture.certificate.clone();
+        let mut forged = certificate.clone();
+        forged.aggregate.signature = BlsSignature::default();
+        for sender in 2..2 + invalid_count {
+            fixture.deliver_message(sender, Message::DeferredCertificate(forged.clone(), blocks.clone()));
+        }
+        let last_index = (4..7).position(|sender| {
+            fixture
+                .deliver_message(sender, Message::DeferredCertificate(certificate.clone(), blocks.clone()));
+            fixture.replica.build_sync_info().highest_certificate == certificate
+        });
+        assert_eq!(last_index, Some(expected_count - 1));
+    }
 }
 
 #[test]

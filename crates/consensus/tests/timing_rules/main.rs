@@ -2,7 +2,9 @@
 
 mod beacon;
 mod budgets;
+mod deferral;
 mod epoch_end;
+mod fetching;
 mod fixture;
 mod leading;
 mod startup;

@@ -149,7 +149,7 @@ impl Network {
         match message {
             _ if self.silent_members.contains(&member) => None,
             Message::Proposal(_) if self.deferring_members.remove(&member) => {
-                Some(Message::DeferredCertificate(decode_zeros()))
+                Some(Message::DeferredCertificate(decode_zeros(), Vec::new()))
             }
             Message::Proposal(proposal) => Some(Message::Vote(Vote {
                 data: proposal.block.build_vote_data(),

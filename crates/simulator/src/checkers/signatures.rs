@@ -19,14 +19,18 @@ impl SignatureMonitor {
         self.learned_blocks.entry(learner).or_default().insert(data.rank, data);
     }
 
-    /// A vote on an invalid certificate must be for a child of the signer's last vote, or of an ancestor from which
-    /// the signer voted for every block. Otherwise the parent could be committed with too few shards, or conflict
-    /// with a lock that the signer has not verified.
+    /// A vote on an invalid certificate must be for a child of the signer's last vote, of a sibling of it that the signer
+    /// voted for, or of an ancestor from which the signer voted for every block. Otherwise the parent could be committed
+    /// with too few shards, or conflict with a lock that the signer has not verified. A sibling cannot: it descends from
+    /// each lock that the last vote descends from.
     ///
     /// `parent` is the certificate's claim. All of it must match, since the lock rule trusts its rank.
     pub fn check_deferral(&self, signer: ValidatorIndex, rank: Rank, parent: &VoteData) -> CheckResult {
         let earlier_votes = self.votes.get(&signer).into_iter().flat_map(|votes| votes.range(..rank));
         let mut expected_block = None;
+        let is_last_sibling =
+            earlier_votes.clone().next_back().is_some_and(|(_, (vote, _))| vote.parent == parent.parent)
+                && earlier_votes.clone().any(|(_, (vote, _))| vote == parent);
         let continues_votes = earlier_votes.rev().any(|(_, (vote, _))| {
             let is_ancestor = expected_block.is_none_or(|block| block == vote.block);
             if is_ancestor {
@@ -34,13 +38,13 @@ impl SignatureMonitor {
             }
             is_ancestor && vote == parent
         });
-        // Each vote since the learned block must be for a child of it.
+        // Each vote since the learned block must be for a child or a sibling of it.
         let is_learned = self.learned_blocks.get(&signer).and_then(|blocks| blocks.get(&parent.rank))
             == Some(parent)
             && (self.votes.get(&signer).into_iter().flat_map(|votes| votes.range(..rank).rev()))
                 .take_while(|(vote_rank, _)| **vote_rank >= parent.rank)
-                .all(|(_, (vote, _))| vote.parent == parent.block);
-        require_condition(continues_votes || is_learned, || {
+                .all(|(_, (vote, _))| [parent.block, parent.parent].contains(&vote.parent));
+        require_condition(continues_votes || is_last_sibling || is_learned, || {
             format!("validator {signer} voted at rank {rank} on an invalid certificate")
         })
     }
@@ -129,7 +133,12 @@ mod tests {
             "the signer did not vote for a block in between"
         );
         let sibling = VoteData { block: ByteArray([9; 32]), rank: chain[3].rank, ..chain[2] };
-        assert!(!may_defer(&[chain[1], chain[2], sibling], chain[2]), "the last vote is on another branch");
+        assert!(may_defer(&[chain[1], chain[2], sibling], chain[2]));
+        assert!(!may_defer(&[chain[1], sibling], chain[2]), "the signer did not vote for the parent");
+        assert!(
+            !may_defer(&[chain[1], chain[2], sibling, create_child(&sibling)], chain[2]),
+            "the last vote is on another branch"
+        );
         assert!(!may_defer(&chain[3..=3], chain[2]), "the signer holds no shard of the parent");
         assert!(!may_defer(&chain[1..=3], VoteData { rank: chain[3].rank, ..chain[2] }), "the rank is false");
         assert!(!may_defer(&[], VoteData { height: Height(0), ..chain[1] }), "the parent is not genesis");

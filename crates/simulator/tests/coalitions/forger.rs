@@ -232,7 +232,7 @@ impl Forger<'_> {
                 }
                 Message::SyncResponse(response)
             }
-            4 => Message::DeferredCertificate(sync_info.highest_certificate),
+            4 => Message::DeferredCertificate(sync_info.highest_certificate, Vec::new()),
             6 if is_real => Message::Status {
                 nonce: *self.traffic.nonces.get(&self.target.get_index())?,
                 sync_info,

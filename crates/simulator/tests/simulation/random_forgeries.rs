@@ -71,7 +71,7 @@ fn send_forgery(
     traffic.borrow_mut().end_positions.insert(block.compute_hash(), block.first_position);
     let message = match generator.random_range(0..8) {
         0 => Message::StatusRequest { nonce: 0 },
-        1 => Message::DeferredCertificate(certificate),
+        1 => Message::DeferredCertificate(certificate, Vec::new()),
         _ if replica.get_schedule().get_leader(view.attempt) != forger => return,
         _ if is_next_view => return send_forged_proposal(cluster, target, block),
         2 | 3 => Message::SyncInfo(SyncInfo {

@@ -145,7 +145,7 @@ fn build_refusal(cluster: &Cluster, is_deferred: bool) -> Message {
     let mut sync_info = get_replica(cluster, 0).build_sync_info();
     sync_info.highest_certificate.vote.rank.step = u32::MAX;
     if is_deferred {
-        Message::DeferredCertificate(sync_info.highest_certificate)
+        Message::DeferredCertificate(sync_info.highest_certificate, Vec::new())
     } else {
         Message::SyncResponse(SyncResponse { committed: None, uncommitted: Vec::new(), sync_info })
     }
