@@ -150,7 +150,7 @@ impl BeaconLedger {
         const CLAIM_COUNT_PER_CHECK: usize = 256;
         let claims =
             Vec::from_iter(self.rounds.list_entries().map(|(round, entry)| (round, entry.group_signature)));
-        claims.chunks(CLAIM_COUNT_PER_CHECK).try_for_each(|claims| verify_claims(committee, claims))
+        claims.chunks(CLAIM_COUNT_PER_CHECK).try_for_each(|claims| verify_claims(committee, claims, &[]))
     }
 
     /// Takes each committed block, in height order. Its entries must have been verified.

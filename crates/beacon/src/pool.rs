@@ -8,10 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use wildgate_types::limits::OPERATOR_COUNT;
-use wildgate_types::{BeaconAttestation, BeaconEntry, BlsSignature, Committee, Misconduct, Round};
+use wildgate_types::{
+    BeaconAttestation, BeaconEntry, BeaconHint, BlsSignature, Committee, Misconduct, Round,
+};
 
 use crate::entry::{find_false_claim, verify_entries_given};
-use crate::{BeaconLedger, EntryError, verify_attestation_signature};
+use crate::{BeaconLedger, EntryError, HintedEntries, verify_attestation_signature};
 
 /// Beyond this, an operator's earliest arrival is dropped. Eviction by arrival, and per operator,
 /// keeps far-future rounds from displacing current ones.
@@ -70,6 +72,8 @@ pub struct AttestationPool {
     candidates: BTreeSet<Round>,
     /// Those of producers' previews and of the caller's own checks, in order of arrival.
     verified_entries: VecDeque<BeaconEntry>,
+    /// The last hint of each operator, and its claim.
+    hints: [Option<((Round, BlsSignature), BeaconHint)>; OPERATOR_COUNT],
     next_check_time: Duration,
     misconduct: Vec<Misconduct>,
 }
@@ -82,6 +86,7 @@ impl AttestationPool {
             arrivals: Default::default(),
             candidates: BTreeSet::new(),
             verified_entries: VecDeque::new(),
+            hints: Default::default(),
             next_check_time: Duration::ZERO,
             misconduct: Vec::new(),
         }
@@ -111,6 +116,20 @@ impl AttestationPool {
         }
     }
 
+    /// `hint` must have arrived with `attestation`.
+    pub fn insert_hint(&mut self, attestation: &BeaconAttestation, hint: BeaconHint) {
+        if let Some(slot) =
+            self.hints.get_mut(attestation.signer.operator.to_usize()).filter(|_| !hint.0.is_empty())
+        {
+            *slot = Some(((attestation.round, attestation.group_signature), hint));
+        }
+    }
+
+    /// Empty unless an operator has sent a hint for exactly `claims`.
+    fn find_hint(&self, claims: &[(Round, BlsSignature)]) -> &[u8] {
+        self.hints.iter().flatten().find(|(claim, _)| claims == [*claim]).map_or(&[], |(_, hint)| &hint.0)
+    }
+
     /// The rounds up to `last_round` for which two operators agree, in ascending order.
     pub fn list_rounds(&self, last_round: Round) -> impl DoubleEndedIterator<Item = Round> {
         self.candidates.range(..=last_round).copied()
@@ -133,8 +152,11 @@ impl AttestationPool {
     }
 
     /// The entry that two operators claim for `round`, unless a verified one is known.
-    pub fn build_unverified_entry(&self, round: Round) -> Option<BeaconEntry> {
-        self.find_round_pair(round).filter(|_| self.build_entry(round).is_none()).map(join_pair)
+    pub fn build_unverified_entry(&self, round: Round) -> Option<HintedEntries> {
+        let entry =
+            self.find_round_pair(round).filter(|_| self.build_entry(round).is_none()).map(join_pair)?;
+        let hint = BeaconHint(self.find_hint(&[(round, entry.group_signature)]).to_vec());
+        Some(HintedEntries { entries: vec![entry], hint })
     }
 
     pub fn is_entry_verified(&self, entry: &BeaconEntry) -> bool {
@@ -155,7 +177,7 @@ impl AttestationPool {
         }
         let claims: Vec<_> =
             rounds.iter().filter_map(|&round| Some((round, self.verify_signers(round)?))).collect();
-        let false_index = find_false_claim(&self.committee, &claims);
+        let false_index = find_false_claim(&self.committee, &claims, self.find_hint(&claims));
         for &(round, signature) in &claims[..false_index.unwrap_or(claims.len())] {
             self.record_verdict(round, signature, ShareStatus::Valid);
         }
@@ -166,12 +188,12 @@ impl AttestationPool {
     }
 
     /// Verifies the entries that a producer is about to submit, and keeps them if all are valid.
-    pub fn verify_preview(&mut self, now: Duration, entries: &[BeaconEntry]) {
+    pub fn verify_preview(&mut self, now: Duration, preview: &HintedEntries) {
         if now < self.next_check_time {
             return;
         }
-        match self.verify_entries(entries) {
-            Ok(()) => self.insert_verified_entries(entries),
+        match preview.verify_entries(&self.committee) {
+            Ok(()) => self.insert_verified_entries(&preview.entries),
             Err(EntryError::GroupSignature { .. }) => self.next_check_time = now + FAILED_CHECK_PAUSE,
             Err(_) => {}
         }
@@ -181,7 +203,8 @@ impl AttestationPool {
     pub fn verify_entries(&self, entries: &[BeaconEntry]) -> Result<(), EntryError> {
         let valid: Vec<_> =
             entries.iter().flat_map(|entry| self.list_valid_attestations(entry.round)).collect();
-        verify_entries_given(&self.committee, entries, &valid)
+        let claims: Vec<_> = entries.iter().map(|entry| (entry.round, entry.group_signature)).collect();
+        verify_entries_given(&self.committee, entries, &valid, self.find_hint(&claims))
     }
 
     fn list_valid_attestations(&self, round: Round) -> impl Iterator<Item = BeaconAttestation> {

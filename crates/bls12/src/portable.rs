@@ -1,7 +1,7 @@
 //! The calls into `blst`.
 
 // SAFETY: every pointer is from a reference to an initialized value of the type that `blst` declares, and
-// `blst_precompute_lines` writes exactly `LINE_COUNT` (68) elements.
+// `blst_precompute_lines` writes exactly `LINE_COUNT` (68) elements. An encoded coefficient has `COEFFICIENT_BYTES` (48).
 #![allow(unsafe_code, reason = "no safe wrapper shares the squarings of two loops with precomputed lines")]
 
 use blst::{
@@ -9,7 +9,8 @@ use blst::{
     blst_fp12_sqr, blst_p1_affine, blst_p2_affine, blst_precompute_lines,
 };
 
-use crate::{LINE_COUNT, LineFactors, MillerStep, PreparedKey};
+use crate::witness::COEFFICIENT_BYTES;
+use crate::{LINE_COUNT, LineFactors, MillerStep};
 
 pub fn compute_lines(point: blst_p2_affine) -> Vec<blst_fp6> {
     let mut lines = vec![blst_fp6::default(); LINE_COUNT];
@@ -28,12 +29,15 @@ pub fn compute_line_factors(blst_p1_affine { x, y }: blst_p1_affine) -> LineFact
     [negated_x, double_y]
 }
 
-/// The product of both pairings, to the power -3.
-pub fn compute_pairings(key: &PreparedKey, factors: [LineFactors; 2]) -> blst_fp12 {
+pub fn run_miller_loop<'a>(
+    steps: impl Iterator<Item = MillerStep<'a>>,
+    factors: [LineFactors; 2],
+) -> blst_fp12 {
     let mut product = blst_fp12::default();
-    for step in key.list_steps() {
+    for step in steps {
         match step {
             MillerStep::Square => unsafe { blst_fp12_sqr(&mut product, &{ product }) },
+            MillerStep::Product(factor) => product *= *factor,
             MillerStep::Line(pair_index, &(mut line)) => {
                 for (coefficient, factor) in line.fp2[1..].iter_mut().zip(&factors[pair_index]) {
                     coefficient
@@ -45,11 +49,10 @@ pub fn compute_pairings(key: &PreparedKey, factors: [LineFactors; 2]) -> blst_fp
             }
         }
     }
-    product.final_exp()
+    product
 }
 
 /// The inverse of 0 is 0.
-#[cfg(target_arch = "x86_64")]
 pub fn invert_element(element: blst_fp12) -> blst_fp12 {
     let mut inverse = blst_fp12::default();
     unsafe { blst::blst_fp12_inverse(&mut inverse, &element) };
@@ -57,10 +60,35 @@ pub fn invert_element(element: blst_fp12) -> blst_fp12 {
 }
 
 /// Raises `element` to `p^POWER`.
-#[cfg(target_arch = "x86_64")]
 pub fn apply_frobenius<const POWER: usize>(element: blst_fp12) -> blst_fp12 {
     const { assert!(matches!(POWER, 1..=3), "blst has the coefficients of the powers 1 to 3") };
     let mut result = blst_fp12::default();
     unsafe { blst::blst_fp12_frobenius_map(&mut result, &element, POWER) };
     result
+}
+
+pub fn conjugate_element(mut element: blst_fp12) -> blst_fp12 {
+    unsafe { blst::blst_fp12_conjugate(&mut element) };
+    element
+}
+
+/// `element` must be in the cyclotomic subgroup.
+pub fn square_cyclotomic(element: blst_fp12) -> blst_fp12 {
+    let mut square = blst_fp12::default();
+    unsafe { blst::blst_fp12_cyclotomic_sqr(&mut square, &element) };
+    square
+}
+
+pub fn encode_coefficient(coefficient: &blst_fp) -> [u8; COEFFICIENT_BYTES] {
+    let mut bytes = [0; COEFFICIENT_BYTES];
+    unsafe { blst::blst_bendian_from_fp(bytes.as_mut_ptr(), coefficient) };
+    bytes
+}
+
+/// Ignores the three highest bits, so the input is below `2p`, and the result is reduced.
+pub fn decode_coefficient(mut bytes: [u8; COEFFICIENT_BYTES]) -> blst_fp {
+    bytes[0] &= 0x1f;
+    let mut coefficient = blst_fp::default();
+    unsafe { blst::blst_fp_from_bendian(&mut coefficient, bytes.as_ptr()) };
+    coefficient
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use wildgate_beacon::EntryError;
+use wildgate_beacon::{EntryError, HintedEntries};
 use wildgate_types::{
     BatchError, BeaconEntry, Block, CertificateError, CommittedSegment, Committee, Height, LogRecord,
     Message, Misconduct, Peer, Rank, SegmentError, ShareSigner, Tuning, ValidatorIndex, View, VotingState,
@@ -104,7 +104,7 @@ pub struct Output {
     pub committed: Vec<CommittedSegment>,
     pub events: Vec<Event>,
     /// To verify on idle CPU time. A driver may drop them, and need not wake the replica for a result.
-    pub entry_checks: Vec<Vec<BeaconEntry>>,
+    pub entry_checks: Vec<HintedEntries>,
     /// For each requester, the first height of a segment of `SEGMENT_BLOCK_COUNT` blocks, to read without delaying a vote.
     pub segment_reads: Vec<(ValidatorIndex, Height)>,
 }

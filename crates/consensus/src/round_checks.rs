@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use wildgate_beacon::{AttestationPool, BeaconLedger, RoundPolicy, compute_check_offset};
+use wildgate_beacon::{AttestationPool, BeaconLedger, HintedEntries, RoundPolicy, compute_check_offset};
 use wildgate_types::{
     BeaconEntry, Block, Committee, Epoch, Message, Peer, ProducerId, Round, ValidatorIndex,
 };
@@ -103,7 +103,7 @@ pub(crate) struct RoundChecks {
     /// The network counts as loaded until then.
     load_end_time: Duration,
     /// Each producer's latest preview, until it is verified.
-    previews: BTreeMap<ProducerId, (CheckTimes, Vec<BeaconEntry>)>,
+    previews: BTreeMap<ProducerId, (CheckTimes, HintedEntries)>,
 }
 
 fn get_window_duration(context: &Context) -> Duration {
@@ -134,11 +134,11 @@ impl RoundChecks {
         &mut self,
         context: &Context,
         producer: ProducerId,
-        entries: Vec<BeaconEntry>,
+        preview: HintedEntries,
         spread: Duration,
         timeout: Duration,
     ) {
-        self.previews.insert(producer, (CheckTimes::new(context, spread, timeout), entries));
+        self.previews.insert(producer, (CheckTimes::new(context, spread, timeout), preview));
     }
 
     pub fn advance_window(
@@ -154,10 +154,9 @@ impl RoundChecks {
             let Window { round, times, .. } = window;
             times.fallback_time.take_if(|_| pool.build_entry(*round).is_some());
             match times.take_due_step(context.now) {
-                Some(CheckStep::Start) => effects
-                    .output
-                    .entry_checks
-                    .extend(pool.build_unverified_entry(*round).map(|entry| vec![entry])),
+                Some(CheckStep::Start) => {
+                    effects.output.entry_checks.extend(pool.build_unverified_entry(*round))
+                }
                 Some(CheckStep::Fallback) => pool.verify_rounds(context.now, &[*round]),
                 None => {}
             }
@@ -189,19 +188,17 @@ impl RoundChecks {
         pool: &mut AttestationPool,
         effects: &mut Effects,
     ) {
-        self.previews.retain(|&producer, (times, entries)| {
-            if let Some(step) = times.take_due_step(context.now) {
-                let unverified: Vec<_> = entries
-                    .iter()
-                    .copied()
-                    .filter(|entry| is_entry_unverified(ledger, pool, entry))
-                    .collect();
+        self.previews.retain(|&producer, (times, preview)| {
+            if let Some(step) = times.take_due_step(context.now)
+                && let Some(unverified) =
+                    preview.select_entries(|entry| is_entry_unverified(ledger, pool, entry))
+            {
                 match step {
-                    _ if unverified.is_empty() => {}
                     CheckStep::Start => effects.output.entry_checks.push(unverified),
                     CheckStep::Fallback => pool.verify_preview(context.now, &unverified),
                 }
             }
+            let entries = &preview.entries;
             if entries.iter().any(|entry| is_entry_unverified(ledger, pool, entry)) {
                 return times.fallback_time.is_some();
             }

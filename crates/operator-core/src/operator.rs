@@ -14,7 +14,9 @@ use std::sync::Arc;
 use wildgate_beacon::RoundPolicy;
 use wildgate_directives::{BeaconFaults, DrawCommit, ProvisionalSelection, RequestAction, RequestFault};
 use wildgate_types::limits::OPERATOR_COUNT;
-use wildgate_types::{BeaconMode, CommittedSegment, Committee, Message, OperatorIndex, Peer, Round};
+use wildgate_types::{
+    BeaconHint, BeaconMode, CommittedSegment, Committee, Message, OperatorIndex, Peer, Round,
+};
 
 use crate::clock::{convert_to_real_ms, read_clock};
 use crate::exchange::Exchange;
@@ -63,6 +65,8 @@ pub struct Operator {
     /// See `CutoffReply::max_due_round`.
     max_due_round: Round,
     last_retry_unix_ms: u64,
+    /// The hint that validators got last.
+    last_hint: Option<(Round, BeaconHint)>,
     messages: Vec<(Peer, Message)>,
     counters: BTreeMap<&'static str, u64>,
 }
@@ -91,6 +95,7 @@ impl Operator {
             last_round: Round(due_round.0.saturating_sub(1)),
             max_due_round: due_round,
             last_retry_unix_ms: now.unix_ms,
+            last_hint: None,
             committee,
             index,
             // Requests for newer rounds must not starve a draw.

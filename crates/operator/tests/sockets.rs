@@ -129,7 +129,7 @@ async fn a_producer_obtains_an_entry_for_a_round_from_before_the_start() {
             TransportEvent::Connected(peer) => {
                 transport.send(peer, &Message::AttestationRequest { round: Round(9) })
             }
-            TransportEvent::Message(_, Message::Attestation(attestation)) => pool.insert(attestation),
+            TransportEvent::Message(_, Message::Attestation(attestation, _)) => pool.insert(attestation),
             _ => {}
         }
         pool.verify_rounds(Duration::ZERO, &[Round(9)]);

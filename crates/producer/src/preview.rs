@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use wildgate_beacon::{CHECK_SPREAD_FRACTION, RoundPolicy, compute_check_offset};
+use wildgate_beacon::{CHECK_SPREAD_FRACTION, RoundPolicy, build_validator_hint, compute_check_offset};
 use wildgate_types::limits::MAX_BATCH_BEACON_ENTRY_COUNT;
 use wildgate_types::{BeaconEntry, Committee, Message, Round, TokenBucket, ValidatorIndex};
 
@@ -84,7 +84,9 @@ impl PreviewPacer {
             .unwrap_or(if is_full { INITIAL_FULL_SPREAD_FACTOR } else { INITIAL_SPREAD_FACTOR });
         let spread = window.mul_f64(factor).min(timeout.mul_f64(CHECK_SPREAD_FRACTION));
         let [spread_ms, timeout_ms] = [spread, timeout].map(|duration| duration.as_millis() as u32);
-        let message = Message::EntryPreview { entries, spread_ms, timeout_ms };
+        let claims: Vec<_> = entries.iter().map(|entry| (entry.round, entry.group_signature)).collect();
+        let hint = build_validator_hint(&self.committee, &claims);
+        let message = Message::EntryPreview { entries, hint, spread_ms, timeout_ms };
         self.is_unanswered = true;
         self.preview = Some(Preview {
             message: message.clone(),

@@ -367,7 +367,7 @@ impl<Reply> Producer<Reply> {
             (Peer::Validator(sender), Message::PreviewVerified { round }) => {
                 self.beacon.record_preview_reply(now, sender, round);
             }
-            (Peer::Operator(sender), Message::Attestation(attestation))
+            (Peer::Operator(sender), Message::Attestation(attestation, _))
                 if attestation.signer.operator == sender =>
             {
                 self.beacon.insert_attestation(now, attestation);

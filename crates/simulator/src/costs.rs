@@ -14,10 +14,18 @@ pub enum Operation {
     Pairing,
     /// Each aggregate after the first in one verification.
     FurtherClaim,
-    /// The verification of a beacon round's group signature.
+    /// The verification of a beacon round's group signature, with its hint.
     BeaconPairing,
     /// Each round after the first in one such verification.
     FurtherRound,
+    /// What such a verification adds without its hint, once.
+    FinalExponent,
+    /// What it adds without its hint, for each round.
+    SubgroupCheck,
+    /// The computation of a hint for one round.
+    BeaconHint,
+    /// Each round after the first in one hint.
+    FurtherHintRound,
     /// An operator's partial signature.
     BeaconSignature,
     /// The decoding of one share and its addition to an aggregate.
@@ -48,8 +56,12 @@ impl Operation {
             Self::Signature => 30,
             Self::Pairing => 450,
             Self::FurtherClaim => 150,
-            Self::BeaconPairing => 600,
-            Self::FurtherRound => 300,
+            Self::BeaconPairing => 340,
+            Self::FurtherRound => 245,
+            Self::FinalExponent => 205,
+            Self::SubgroupCheck => 55,
+            Self::BeaconHint => 2_000,
+            Self::FurtherHintRound => 450,
             Self::BeaconSignature => 250,
             Self::Aggregation => 3,
             Self::Ed25519Check => 60,

@@ -4,9 +4,9 @@
 use std::sync::Arc;
 
 use wildgate_types::{
-    AggregateClaim, BlsSignature, ByteArray, Committee, Digest, Ed25519Signature, Genesis, GenesisOperator,
-    GenesisValidator, GenesisWriter, OperatorIndex, Peer, ProducerId, Round, ShareSigner, SignatureScheme,
-    SignerSet, ValidatorIndex, WriterMacKey, hash_parts, hash_round,
+    AggregateClaim, BeaconHint, BlsSignature, ByteArray, Committee, Digest, Ed25519Signature, Genesis,
+    GenesisOperator, GenesisValidator, GenesisWriter, OperatorIndex, Peer, ProducerId, Round, ShareSigner,
+    SignatureScheme, SignerSet, ValidatorIndex, WriterMacKey, encode_value, hash_parts, hash_round,
 };
 
 use crate::ClusterConfig;
@@ -81,6 +81,11 @@ impl ShareSigner for CountingSigner {
     }
 }
 
+/// It has the size of a real one, and matches only `claims`.
+fn create_beacon_hint(claims: &[(Round, BlsSignature)]) -> BeaconHint {
+    BeaconHint(hash_parts(&[&encode_value(&claims)]).0.repeat(18 + 3 * claims.len()))
+}
+
 struct CheapScheme {
     seed: u64,
     operations: Arc<OperationCounter>,
@@ -116,10 +121,20 @@ impl SignatureScheme for CheapScheme {
         sign_digest(Peer::Operator(operator), message) == *signature
     }
 
-    fn verify_beacon_rounds(&self, claims: &[(Round, BlsSignature)]) -> bool {
+    fn verify_beacon_rounds(&self, claims: &[(Round, BlsSignature)], hint: &[u8]) -> bool {
+        if hint != create_beacon_hint(claims).0 {
+            self.operations.add_count(Operation::FinalExponent, 1);
+            self.operations.add_count(Operation::SubgroupCheck, claims.len());
+        }
         self.operations.add_count(Operation::BeaconPairing, 1);
         self.operations.add_count(Operation::FurtherRound, claims.len().saturating_sub(1));
         claims.iter().all(|(round, signature)| sign_round(self.seed, *round) == *signature)
+    }
+
+    fn build_beacon_hint(&self, claims: &[(Round, BlsSignature)]) -> BeaconHint {
+        self.operations.add_count(Operation::BeaconHint, 1);
+        self.operations.add_count(Operation::FurtherHintRound, claims.len().saturating_sub(1));
+        create_beacon_hint(claims)
     }
 }
 

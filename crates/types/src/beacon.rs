@@ -1,8 +1,12 @@
 //! The beacon's signed data. The `beacon` crate has the rules that apply to it.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::bls::MAX_HINT_BYTES;
+use crate::encoding::decode_bounded_list;
 use crate::{BlsSignature, Committee, Digest, Domain, Ed25519Signature, OperatorIndex, Round, hash_parts};
 
 /// The message that the group key signs for `round`, as in drand's unchained schemes.
@@ -33,6 +37,16 @@ pub struct BeaconAttestation {
     pub round: Round,
     pub group_signature: BlsSignature,
     pub signer: OperatorSignature,
+}
+
+/// Shortens the check of a list of group signatures, and never changes its result. It may be empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
+pub struct BeaconHint(pub Vec<u8>);
+
+impl BorshDeserialize for BeaconHint {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        decode_bounded_list(reader, MAX_HINT_BYTES, u8::deserialize_reader).map(Self)
+    }
 }
 
 /// A round as ordered in the chain, with the signatures of two operators in ascending index order.

@@ -10,9 +10,9 @@ use crate::limits::{
     MAX_SHARD_REQUEST_HEIGHT_COUNT,
 };
 use crate::{
-    Batch, BeaconAttestation, BeaconEntry, Blob, Block, BlsSignature, CommittedSegment, Committee,
-    CutoffReply, CutoffRequest, Height, HistoryQuery, HistoryReply, QuorumCertificate, Rank, Round, Shard,
-    SignedRoundsReply, SignedRoundsRequest, TimeoutCertificate, View, VoteData,
+    Batch, BeaconAttestation, BeaconEntry, BeaconHint, Blob, Block, BlsSignature, CommittedSegment,
+    Committee, CutoffReply, CutoffRequest, Height, HistoryQuery, HistoryReply, QuorumCertificate, Rank,
+    Round, Shard, SignedRoundsReply, SignedRoundsRequest, TimeoutCertificate, View, VoteData,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
@@ -99,7 +99,7 @@ pub enum Message {
     AttestationRequest {
         round: Round,
     },
-    Attestation(BeaconAttestation),
+    Attestation(BeaconAttestation, BeaconHint),
     /// From a producer to the operators: releases the on-demand rounds that the segment's headers close.
     RoundClosure(CommittedSegment),
     /// From a producer to the validators: the entries that it submits once they are verified, and at the latest after
@@ -107,6 +107,7 @@ pub enum Message {
     EntryPreview {
         #[borsh(deserialize_with = "decode_entries")]
         entries: Vec<BeaconEntry>,
+        hint: BeaconHint,
         spread_ms: u32,
         timeout_ms: u32,
     },

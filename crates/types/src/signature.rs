@@ -6,10 +6,11 @@ use std::sync::OnceLock;
 use blst::min_sig;
 use ed25519_dalek::{Signer as _, SigningKey, VerifyingKey};
 
-use crate::bls::{decode_key, verify_signatures};
+use crate::bls::{build_hint, decode_key, verify_signatures};
 use crate::voting_keys::VotingKeys;
 use crate::{
-    ByteArray, Digest, Genesis, GenesisError, OperatorIndex, ProducerId, Round, SignerSet, hash_parts,
+    BeaconHint, ByteArray, Digest, Genesis, GenesisError, OperatorIndex, ProducerId, Round, SignerSet,
+    hash_parts,
 };
 use wildgate_bls12::PreparedKey;
 
@@ -48,10 +49,12 @@ pub trait SignatureScheme: Send + Sync {
         message: &Digest,
         signature: &Ed25519Signature,
     ) -> bool;
-    /// Whether each signature is the group's on its round. One call costs less than a call for each.
-    fn verify_beacon_rounds(&self, claims: &[(Round, BlsSignature)]) -> bool;
+    /// Whether each signature is the group's on its round. One call costs less than a call for each. No `hint` changes the
+    /// result, and that of [`Self::build_beacon_hint`] for the same `claims` saves time.
+    fn verify_beacon_rounds(&self, claims: &[(Round, BlsSignature)], hint: &[u8]) -> bool;
+    fn build_beacon_hint(&self, claims: &[(Round, BlsSignature)]) -> BeaconHint;
     fn verify_beacon_round(&self, round: Round, signature: &BlsSignature) -> bool {
-        self.verify_beacon_rounds(&[(round, *signature)])
+        self.verify_beacon_rounds(&[(round, *signature)], &[])
     }
 }
 
@@ -171,9 +174,18 @@ impl SignatureScheme for GenesisKeys {
         verify_ed25519(self.operators.get(operator.to_usize()), message, signature)
     }
 
-    fn verify_beacon_rounds(&self, claims: &[(Round, BlsSignature)]) -> bool {
-        let claims: Vec<_> =
-            claims.iter().map(|&(round, signature)| (crate::hash_round(round), signature)).collect();
-        self.prepare_beacon_key().is_some_and(|key| verify_signatures(key, &claims, BEACON_DST))
+    fn verify_beacon_rounds(&self, claims: &[(Round, BlsSignature)], hint: &[u8]) -> bool {
+        self.prepare_beacon_key()
+            .is_some_and(|key| verify_signatures(key, &hash_claims(claims), BEACON_DST, hint))
     }
+
+    fn build_beacon_hint(&self, claims: &[(Round, BlsSignature)]) -> BeaconHint {
+        let hint =
+            self.prepare_beacon_key().and_then(|key| build_hint(key, &hash_claims(claims), BEACON_DST));
+        BeaconHint(hint.unwrap_or_default())
+    }
+}
+
+fn hash_claims(claims: &[(Round, BlsSignature)]) -> Vec<(Digest, BlsSignature)> {
+    claims.iter().map(|&(round, signature)| (crate::hash_round(round), signature)).collect()
 }

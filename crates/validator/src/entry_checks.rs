@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock, Weak};
 use std::thread;
 
-use wildgate_beacon::verify_entries;
+use wildgate_beacon::HintedEntries;
 use wildgate_node::use_idle_time_only;
 use wildgate_types::BeaconEntry;
 
@@ -13,14 +13,14 @@ use crate::Validator;
 const MAX_THREAD_COUNT: usize = 4;
 
 struct EntryCheck {
-    entries: Vec<BeaconEntry>,
+    hinted: HintedEntries,
     /// A join or a lock would make the voting thread wait for idle CPU time.
     is_valid: OnceLock<bool>,
 }
 
 /// Returns `false` if `check` has been canceled.
-fn run_check(check: &Weak<EntryCheck>, verify: impl FnOnce(&[BeaconEntry]) -> bool) -> bool {
-    check.upgrade().inspect(|check| _ = check.is_valid.set(verify(&check.entries))).is_some()
+fn run_check(check: &Weak<EntryCheck>, verify: impl FnOnce(&HintedEntries) -> bool) -> bool {
+    check.upgrade().inspect(|check| _ = check.is_valid.set(verify(&check.hinted))).is_some()
 }
 
 #[derive(Default)]
@@ -28,11 +28,11 @@ pub(crate) struct EntryChecks(Vec<Arc<EntryCheck>>);
 
 impl EntryChecks {
     #[cold]
-    pub fn start_check(&mut self, validator: Arc<Validator>, entries: Vec<BeaconEntry>) {
-        let Some(check) = self.insert_check(entries) else { return };
+    pub fn start_check(&mut self, validator: Arc<Validator>, hinted: HintedEntries) {
+        let Some(check) = self.insert_check(hinted) else { return };
         let run_thread = move || {
             use_idle_time_only();
-            if run_check(&check, |entries| verify_entries(&validator.committee, entries).is_ok()) {
+            if run_check(&check, |hinted| hinted.verify_entries(&validator.committee).is_ok()) {
                 validator.transport.wake_poller();
             }
         };
@@ -41,20 +41,20 @@ impl EntryChecks {
         }
     }
 
-    fn insert_check(&mut self, entries: Vec<BeaconEntry>) -> Option<Weak<EntryCheck>> {
-        let check = Arc::new(EntryCheck { entries, is_valid: OnceLock::new() });
+    fn insert_check(&mut self, hinted: HintedEntries) -> Option<Weak<EntryCheck>> {
+        let check = Arc::new(EntryCheck { hinted, is_valid: OnceLock::new() });
         (self.0.len() < MAX_THREAD_COUNT).then(|| Arc::downgrade(self.0.push_mut(check)))
     }
 
     /// Cancels each check that has no entry for which `is_needed` holds, unless its thread has begun it.
     pub fn cancel_checks(&mut self, is_needed: impl Fn(&BeaconEntry) -> bool) {
-        self.0.retain(|check| check.entries.iter().any(&is_needed));
+        self.0.retain(|check| check.hinted.entries.iter().any(&is_needed));
     }
 
     /// The entries of a check that has passed.
     pub fn take_valid_entries(&mut self) -> Option<Vec<BeaconEntry>> {
         let mut finished = self.0.extract_if(.., |check| check.is_valid.get().is_some());
-        finished.find(|check| check.is_valid.get() == Some(&true)).map(|check| check.entries.clone())
+        finished.find(|check| check.is_valid.get() == Some(&true)).map(|check| check.hinted.entries.clone())
     }
 }
 
@@ -77,10 +77,13 @@ mod tests {
                 .to_vec()
         };
         let mut checks = EntryChecks::default();
-        let handles =
-            [[1, 2], [2, 3], [3, 4]].map(|rounds| checks.insert_check(build_entries(rounds)).unwrap());
+        let handles = [[1, 2], [2, 3], [3, 4]].map(|rounds| {
+            checks
+                .insert_check(HintedEntries { entries: build_entries(rounds), hint: Default::default() })
+                .unwrap()
+        });
         checks.cancel_checks(|entry| entry.round > Round(2));
-        let has_run = handles.map(|check| run_check(&check, |entries| entries[0].round != Round(2)));
+        let has_run = handles.map(|check| run_check(&check, |hinted| hinted.entries[0].round != Round(2)));
         assert_eq!(has_run, [false, true, true]);
         assert_eq!([(); 2].map(|()| checks.take_valid_entries()), [Some(build_entries([3, 4])), None]);
     }

@@ -50,7 +50,7 @@ impl ForgeBeacon {
 impl Attack for ForgeBeacon {
     fn intercept_input(&mut self, context: &mut AttackContext<'_>, input: Input) -> Option<Input> {
         self.forgery.take_if(|forgery| forgery.collect_vote(&input) && forgery.inject_certificate(context));
-        if let Input::Message(_, Message::Attestation(attestation)) = &input
+        if let Input::Message(_, Message::Attestation(attestation, _)) = &input
             && let Some(slot) = self.attestations.get_mut(attestation.signer.operator.to_usize())
         {
             *slot = Some(*attestation);
@@ -84,7 +84,10 @@ impl Attack for ForgeBeacon {
             let genuine = self.get_attestation(context.choose_index(OPERATOR_COUNT));
             let attestation = BeaconAttestation { round: genuine.round.get_next(), ..genuine };
             context.record_action();
-            context.send_message([context.replica.get_leader()], Message::Attestation(attestation));
+            context.send_message(
+                [context.replica.get_leader()],
+                Message::Attestation(attestation, Default::default()),
+            );
         }
     }
 }

@@ -170,7 +170,7 @@ impl GrindSchedule {
 impl Attack for GrindSchedule {
     fn intercept_input(&mut self, context: &mut AttackContext<'_>, input: Input) -> Option<Input> {
         match &input {
-            Input::Message(Peer::Operator(_), Message::Attestation(attestation)) => {
+            Input::Message(Peer::Operator(_), Message::Attestation(attestation, _)) => {
                 self.insert_attestation(*attestation);
                 return None;
             }

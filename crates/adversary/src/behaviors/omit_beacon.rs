@@ -10,7 +10,7 @@ pub(super) struct OmitBeacon;
 impl Attack for OmitBeacon {
     fn intercept_input(&mut self, context: &mut AttackContext<'_>, input: Input) -> Option<Input> {
         match &input {
-            Input::Message(_, Message::Attestation(_)) => {}
+            Input::Message(_, Message::Attestation(..)) => {}
             Input::Message(_, Message::Batch(batch) | Message::ForwardedBatch(batch))
                 if !batch.signed_header.header.beacon_entries.is_empty() => {}
             _ => return Some(input),

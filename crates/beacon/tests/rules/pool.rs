@@ -5,11 +5,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use wildgate_beacon::{
-    AttestationPool, BeaconLedger, FAILED_CHECK_PAUSE, MAX_ATTESTATIONS_PER_OPERATOR, verify_entries,
+    AttestationPool, BeaconLedger, FAILED_CHECK_PAUSE, HintedEntries, MAX_ATTESTATIONS_PER_OPERATOR,
+    verify_entries,
 };
 use wildgate_types::{
-    AggregateClaim, BeaconAttestation, BeaconEntry, Block, BlsSignature, Committee, Digest, Ed25519Signature,
-    GenesisKeys, Misconduct, OperatorIndex, ProducerId, Round, SignatureScheme,
+    AggregateClaim, BeaconAttestation, BeaconEntry, BeaconHint, Block, BlsSignature, Committee, Digest,
+    Ed25519Signature, GenesisKeys, Misconduct, OperatorIndex, ProducerId, Round, SignatureScheme,
 };
 
 use crate::fixture::{build_attestation, build_block, build_entry, create_committee, sign_round};
@@ -41,9 +42,13 @@ impl SignatureScheme for CountingScheme {
         self.keys.verify_operator(operator, message, signature)
     }
 
-    fn verify_beacon_rounds(&self, claims: &[(Round, BlsSignature)]) -> bool {
+    fn verify_beacon_rounds(&self, claims: &[(Round, BlsSignature)], hint: &[u8]) -> bool {
         self.pairing_count.fetch_add(1, Ordering::Relaxed);
-        self.keys.verify_beacon_rounds(claims)
+        self.keys.verify_beacon_rounds(claims, hint)
+    }
+
+    fn build_beacon_hint(&self, claims: &[(Round, BlsSignature)]) -> BeaconHint {
+        self.keys.build_beacon_hint(claims)
     }
 }
 
@@ -198,16 +203,46 @@ fn a_list_of_rounds_costs_one_pairing_check_and_a_false_one_is_singled_out() {
     assert_eq!((rounds, producer.pool.take_misconduct().len()), (vec![1, 2, 3, 4, 6], 2));
 }
 
+fn create_preview(entries: &[BeaconEntry]) -> HintedEntries {
+    let claims: Vec<_> = entries.iter().map(|entry| (entry.round, entry.group_signature)).collect();
+    HintedEntries {
+        entries: entries.to_vec(),
+        hint: create_committee().get_scheme().build_beacon_hint(&claims),
+    }
+}
+
+#[test]
+fn a_preview_keeps_its_hint_unless_more_than_two_entries_are_verified() {
+    let entries: Vec<_> = (1..=5).map(|round| Leader::new().create_entry(round, round)).collect();
+    let preview = create_preview(&entries);
+    let selections =
+        [2, 3, 5].map(|last_round| preview.select_entries(|entry| entry.round > Round(last_round)));
+    let remainder = HintedEntries { entries: entries[3..].to_vec(), hint: BeaconHint::default() };
+    assert_eq!(selections, [Some(preview), Some(remainder), None]);
+}
+
+#[test]
+fn a_check_gets_only_the_hint_of_its_value() {
+    let mut voter = Leader::new();
+    for (operator, signed_round) in [(0, 9), (1, 1), (2, 1)] {
+        let attestation = voter.receive_attestation(operator, 1, signed_round);
+        voter.pool.insert_hint(&attestation, BeaconHint(vec![operator]));
+    }
+    voter.receive_round(2);
+    let hints = [1, 2].map(|round| voter.pool.build_unverified_entry(Round(round)).unwrap().hint.0);
+    assert_eq!(hints, [vec![1], vec![]]);
+}
+
 #[test]
 fn a_preview_spares_the_checks_of_its_entries_only_if_all_are_valid() {
     let mut voter = Leader::new();
     let entries: Vec<_> = (1..=16).map(|round| voter.create_entry(round, round)).collect();
-    voter.pool.verify_preview(voter.now, &entries);
+    voter.pool.verify_preview(voter.now, &create_preview(&entries));
     assert_eq!((voter.pool.verify_entries(&entries), voter.count_pairings()), (Ok(()), 1));
 
     // The sums of the two signatures and of the two hashes match, which an unweighted check would accept.
     let swapped = [voter.create_entry(20, 21), voter.create_entry(21, 20)];
-    voter.pool.verify_preview(voter.now, &swapped);
+    voter.pool.verify_preview(voter.now, &create_preview(&swapped));
     for invalid in [&swapped[..], &swapped[1..], &[entries[0], voter.create_entry(2, 3)]] {
         assert!(voter.pool.verify_entries(invalid).is_err());
     }

@@ -1,6 +1,6 @@
 //! The pairing on CPUs with AVX-512 IFMA, which multiplies eight field elements in about the time of two.
 //!
-//! It has the same result as the portable one. This file holds the only call into code that needs the instructions.
+//! It has the same result as the portable one. This file holds the only calls into code that needs the instructions.
 
 mod lanes;
 mod pairing;
@@ -11,11 +11,21 @@ mod tower;
 use blst::blst_fp12;
 use wildgate_limbs::VectorUnit;
 
-use crate::{LineFactors, PreparedKey};
+use crate::{LineFactors, MillerStep};
 
-/// See [`crate::portable::compute_pairings`].
+/// The result of [`crate::portable::run_miller_loop`], up to a factor in the base field.
 #[allow(unsafe_code, reason = "the instructions are detected at run time")]
-pub fn compute_pairings(_unit: VectorUnit, key: &PreparedKey, factors: [LineFactors; 2]) -> blst_fp12 {
+pub fn run_miller_loop<'a>(
+    _unit: VectorUnit,
+    steps: impl Iterator<Item = MillerStep<'a>>,
+    factors: [LineFactors; 2],
+) -> blst_fp12 {
     // SAFETY: `_unit` shows that the CPU has the instructions.
-    unsafe { pairing::compute_pairings(key, factors) }
+    unsafe { pairing::run_miller_loop(steps, factors) }
+}
+
+#[allow(unsafe_code, reason = "the instructions are detected at run time")]
+pub fn apply_final_exponent(_unit: VectorUnit, product: blst_fp12) -> blst_fp12 {
+    // SAFETY: `_unit` shows that the CPU has the instructions.
+    unsafe { pairing::apply_final_exponent(product) }
 }

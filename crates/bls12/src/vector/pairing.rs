@@ -7,26 +7,30 @@ use blst::blst_fp12;
 use super::lanes::Lanes;
 use super::tower::Fp12Lanes;
 use crate::portable::{apply_frobenius, invert_element};
-use crate::{LineFactors, MillerStep, PreparedKey, list_parameter_bits};
+use crate::{LineFactors, MillerStep, list_parameter_bits};
 
 /// The result is correct up to a factor in the base field, which the final exponentiation removes.
 #[target_feature(enable = "avx512ifma,avx512dq")]
-fn run_miller_loop(key: &PreparedKey, factors: [LineFactors; 2]) -> Fp12Lanes {
+pub fn run_miller_loop<'a>(
+    steps: impl Iterator<Item = MillerStep<'a>>,
+    factors: [LineFactors; 2],
+) -> blst_fp12 {
     let one = blst_fp12::default();
     let factors = factors.map(|[second, third]| {
         Lanes::from_elements(array::from_fn(|lane| [one.fp6[0].fp2[0].fp[0], second, third][lane % 3]))
     });
     let mut product = Fp12Lanes::from_element(one);
-    for step in key.list_steps() {
+    for step in steps {
         product = match step {
             MillerStep::Square => product.multiply_element(&product),
+            MillerStep::Product(factor) => product.multiply_element(&Fp12Lanes::from_element(*factor)),
             MillerStep::Line(pair_index, line) => {
                 let line = Lanes::load_scaled(array::from_fn(|lane| line.fp2[lane % 3].fp[lane / 3]));
                 product.multiply_by_line(line.multiply_lanes(&factors[pair_index]))
             }
         };
     }
-    product
+    product.extract_element()
 }
 
 /// Raises an element of the cyclotomic subgroup to the curve's parameter, which is negative.
@@ -45,7 +49,8 @@ fn raise_to_parameter(base: &Fp12Lanes) -> Fp12Lanes {
 /// With `x` the parameter, the hard part's exponent is `(x - 1)^2 (x + p) (x^2 + p^2 - 1) + 3`, after Hayashida,
 /// Hayasaka and Teruya (2020). That is three times the pairing's, as in `blst`.
 #[target_feature(enable = "avx512ifma,avx512dq")]
-fn apply_final_exponent(product: &Fp12Lanes) -> Fp12Lanes {
+pub fn apply_final_exponent(product: blst_fp12) -> blst_fp12 {
+    let product = &Fp12Lanes::from_element(product);
     let apply_scalar = |element: &Fp12Lanes, function: fn(blst_fp12) -> blst_fp12| {
         Fp12Lanes::from_element(function(element.extract_element()))
     };
@@ -61,9 +66,5 @@ fn apply_final_exponent(product: &Fp12Lanes) -> Fp12Lanes {
         .multiply_element(&power.conjugate_element())
         .multiply_element(&base.square_cyclotomic())
         .multiply_element(&base)
-}
-
-#[target_feature(enable = "avx512ifma,avx512dq")]
-pub fn compute_pairings(key: &PreparedKey, factors: [LineFactors; 2]) -> blst_fp12 {
-    apply_final_exponent(&run_miller_loop(key, factors)).extract_element()
+        .extract_element()
 }

@@ -52,6 +52,8 @@ proptest! {
         let Some(unit) = VectorUnit::detect_support() else { return Ok(()) };
         let key = create_key(scalars[0]);
         let factors = [scalars[1], scalars[2]].map(create_point).map(portable::compute_line_factors);
-        prop_assert_eq!(super::compute_pairings(unit, &key, factors), portable::compute_pairings(&key, factors));
+        let product = super::run_miller_loop(unit, key.list_steps(None), factors);
+        let expected = portable::run_miller_loop(key.list_steps(None), factors).final_exp();
+        prop_assert_eq!(super::apply_final_exponent(unit, product), expected);
     }
 }

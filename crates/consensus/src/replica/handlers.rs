@@ -79,10 +79,11 @@ impl Replica {
             (Peer::Producer(producer), message) => {
                 self.handle_producer_message(producer, message, history)?
             }
-            (Peer::Operator(operator), Message::Attestation(attestation))
+            (Peer::Operator(operator), Message::Attestation(attestation, hint))
                 if attestation.signer.operator == operator =>
             {
                 self.pools.attestations.insert(attestation);
+                self.pools.attestations.insert_hint(&attestation, hint);
             }
             (Peer::Operator(_), message) => return Err(Violation::UnexpectedMessage((&message).into())),
         }
@@ -151,10 +152,11 @@ impl Replica {
                     self.effects.send_message([self.context.leader], Message::ForwardedBatch(batch));
                 }
             }
-            Message::EntryPreview { entries, spread_ms, timeout_ms } => {
+            Message::EntryPreview { entries, hint, spread_ms, timeout_ms } => {
                 let [spread, timeout] =
                     [spread_ms, timeout_ms].map(|ms| std::time::Duration::from_millis(ms.into()));
-                self.pools.round_checks.insert_preview(&self.context, producer, entries, spread, timeout)
+                let preview = wildgate_beacon::HintedEntries { entries, hint };
+                self.pools.round_checks.insert_preview(&self.context, producer, preview, spread, timeout)
             }
             Message::BacklogNotice { backlog_bytes } => self.publisher.set_backlog(producer, backlog_bytes),
             Message::TransferNotice { timeout_ms } => {

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use wildgate_beacon::sign_attestation;
-use wildgate_types::{BlsSignature, Message, Round};
+use wildgate_beacon::{build_validator_hint, sign_attestation};
+use wildgate_types::{BeaconAttestation, BeaconHint, BeaconMode, BlsSignature, Message, Peer, Round};
 
 use super::Operator;
 use crate::clock::read_clock;
@@ -45,6 +45,20 @@ impl Operator {
         Some(forgery.map_or(signature, |forgery| forgery.forge_signature(self.exchange.get_signer(), round)))
     }
 
+    /// Empty unless the round is the newest one of a periodic beacon. Validators verify no older round, and on demand the
+    /// hint's computation would limit the rate of rounds.
+    fn load_hint(&mut self, unix_ms: u64, attestation: &BeaconAttestation) -> BeaconHint {
+        let &BeaconAttestation { round, group_signature, .. } = attestation;
+        if self.committee.get_parameters().beacon_mode != BeaconMode::Periodic
+            || round != self.get_clock_round(unix_ms)
+        {
+            return BeaconHint::default();
+        }
+        self.last_hint.take_if(|(hinted_round, _)| *hinted_round != round);
+        let build_hint = || (round, build_validator_hint(&self.committee, &[(round, group_signature)]));
+        self.last_hint.get_or_insert_with(build_hint).1.clone()
+    }
+
     pub(super) fn release_deliveries(&mut self, unix_ms: u64) {
         let clock_ms = read_clock(&self.faults.drifts, unix_ms);
         // Each value is signed once, not once per validator.
@@ -58,7 +72,9 @@ impl Operator {
                 Some(sign_attestation(&self.committee, self.index, sign_statement, round, signature))
             });
             let Some(attestation) = *attestation else { continue };
-            self.messages.push((peer, Message::Attestation(attestation)));
+            let is_hinted = matches!(peer, Peer::Validator(_)) && forgery.is_none();
+            let hint = if is_hinted { self.load_hint(unix_ms, &attestation) } else { BeaconHint::default() };
+            self.messages.push((peer, Message::Attestation(attestation, hint)));
             self.increment_counter(if forgery.is_some() { "false_attestations" } else { "attestations" });
             if self.faults.delay.is_some() {
                 self.increment_counter("delayed_attestations");

@@ -156,7 +156,7 @@ impl Cluster {
                 let sender = Peer::Operator(OperatorIndex(sender as u8));
                 self.operators[index.to_usize()].handle_message(build_time(self.unix_ms), sender, message);
             }
-            (_, Message::Attestation(attestation)) => {
+            (_, Message::Attestation(attestation, _)) => {
                 self.deliveries.push(Delivery { unix_ms: self.unix_ms, recipient, attestation });
             }
             (_, message) => panic!("{recipient} received {message:?}"),

@@ -42,7 +42,11 @@ impl SignatureScheme for AcceptingScheme {
         true
     }
 
-    fn verify_beacon_rounds(&self, _: &[(Round, BlsSignature)]) -> bool {
+    fn build_beacon_hint(&self, _: &[(Round, BlsSignature)]) -> BeaconHint {
+        BeaconHint::default()
+    }
+
+    fn verify_beacon_rounds(&self, _: &[(Round, BlsSignature)], _: &[u8]) -> bool {
         true
     }
 }

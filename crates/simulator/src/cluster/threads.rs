@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use wildgate_beacon::verify_entries;
+use wildgate_beacon::HintedEntries;
 use wildgate_consensus::{Envelope, Input};
 use wildgate_producer::SealedWrites;
 use wildgate_types::{BeaconEntry, Message, Peer};
@@ -87,13 +87,10 @@ impl Cluster {
     }
 
     /// Verifies `entries` on the idle time of the validator at `endpoint`.
-    pub(super) fn start_entry_check(&mut self, endpoint: ProcessIndex, entries: Vec<BeaconEntry>) {
+    pub(super) fn start_entry_check(&mut self, endpoint: ProcessIndex, hinted: HintedEntries) {
         let thread = self.get_check_thread(endpoint);
-        if self
-            .charge_thread(endpoint, thread, |cluster| verify_entries(&cluster.committee, &entries))
-            .is_ok()
-        {
-            self.push_effect(thread, ThreadEffect::FinishCheck { endpoint, entries });
+        if self.charge_thread(endpoint, thread, |cluster| hinted.verify_entries(&cluster.committee)).is_ok() {
+            self.push_effect(thread, ThreadEffect::FinishCheck { endpoint, entries: hinted.entries });
         }
     }
 

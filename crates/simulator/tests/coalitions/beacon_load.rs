@@ -118,9 +118,7 @@ fn the_draws_of_a_short_outage_do_not_wait_for_idle_time() {
     check_seeds(8, check_short_outage);
 }
 
-/// An open bug: see `journal/bugs/end-of-outage-slows-ordering.md`.
 #[test]
-#[should_panic(expected = "the end of the outage has slowed ordering")]
 fn the_end_of_an_outage_barely_slows_ordering_beside_a_busy_neighbor() {
     let measure_latency = |stalled_count| {
         measure_recovery(create_one_core_cluster(1, 1), SECOND / 100, stalled_count, 30 * SECOND).0
@@ -129,6 +127,27 @@ fn the_end_of_an_outage_barely_slows_ordering_beside_a_busy_neighbor() {
     assert!(
         p99_latency <= usual_latency * 3 / 2,
         "the end of the outage has slowed ordering: p99_latency is {p99_latency:?}; usual_latency is {usual_latency:?}"
+    );
+}
+
+#[test]
+fn validators_verify_new_rounds_and_a_backlog_with_hints() {
+    let mut cluster = create_old_cluster(1, VALIDATOR_COUNT);
+    cluster.run_for(2 * SECOND);
+    let count_checks = |cluster: &Cluster| {
+        [Operation::BeaconPairing, Operation::FinalExponent]
+            .map(|operation| cluster.count_operations(operation))
+    };
+    let start_counts = count_checks(&cluster);
+    (1..=10).for_each(|round| cluster.request_round(0, Round(round)));
+    cluster.run_for(9 * SECOND);
+    assert!(list_committed_rounds(&cluster).contains(&Round(10)) && cluster.get_failures().is_empty());
+    let [check_count, unhinted_count] =
+        [0, 1].map(|index| count_checks(&cluster)[index] - start_counts[index]);
+    // The operators and the producer check without one.
+    assert!(
+        check_count >= 400 && unhinted_count <= 70,
+        "{unhinted_count} of {check_count} checks had no hint"
     );
 }
 
@@ -162,7 +181,11 @@ fn old_rounds_from_the_operators_and_requests_for_them_cause_few_checks() {
         for signer in signers {
             let endpoint = cluster.get_producer_endpoint(0) + 1 + signer.operator.to_usize();
             let attestation = BeaconAttestation { round, group_signature, signer };
-            cluster.send_message(endpoint, &validators, Message::Attestation(attestation));
+            cluster.send_message(
+                endpoint,
+                &validators,
+                Message::Attestation(attestation, BeaconHint::default()),
+            );
         }
         cluster.send_message(0, &operators, Message::AttestationRequest { round });
     });

@@ -82,7 +82,7 @@ impl Traffic {
             (_, Message::Batch(batch)) => {
                 self.batches.insert(batch.signed_header.header.number, batch.clone());
             }
-            (Peer::Operator(operator), Message::Attestation(attestation)) => {
+            (Peer::Operator(operator), Message::Attestation(attestation, _)) => {
                 self.attestations.entry(attestation.round).or_default().insert(operator, *attestation);
             }
             _ => {}
