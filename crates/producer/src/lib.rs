@@ -21,6 +21,7 @@ mod monitor;
 mod pacer;
 mod poller;
 mod preview;
+mod probe_delay;
 mod prober;
 mod producer;
 mod proposal_reach;

@@ -19,6 +19,7 @@ use wildgate_types::{
 use crate::base_timeout::{BaseTimeout, MAX_UNEXPLAINED_BACKOFF};
 use crate::congestion::Congestion;
 use crate::deadline::{CommitDeadline, PendingBatch};
+use crate::probe_delay::ProbeDelay;
 use crate::prober::{ProbeResult, Prober};
 use crate::proposal_reach::{ProposalReach, ProposalReports, ReachHistory};
 use crate::round_timeout::COMMIT_ROUND_TRIP_COUNT;
@@ -95,6 +96,7 @@ pub(crate) struct LeaderMonitor {
     /// See `Producer::set_view_start_delay`.
     pub view_start_delay: Duration,
     prober: Prober,
+    probe_delay: ProbeDelay,
     congestion: Congestion,
     pub transfer: TransferTimer,
     /// The longest transfer from a leader since the last commit. The reported delay of proposals includes that time.
@@ -128,6 +130,7 @@ impl LeaderMonitor {
             view_start_delay: Duration::ZERO,
             round_trip: Duration::ZERO,
             prober: Prober::new(&committee),
+            probe_delay: ProbeDelay::default(),
             congestion: Congestion::default(),
             transfer: TransferTimer::default(),
             max_reception_time: Duration::ZERO,
@@ -476,6 +479,7 @@ impl LeaderMonitor {
         );
         if !std::mem::take(&mut self.is_starting) {
             self.base_timeout.record_probe(now, duration, is_repeated);
+            self.probe_delay.record_result(duration);
             self.base_timeout.limit_vote_backoff(self.prober.find_slowest_reply());
         } else if let Some(view_state) = &mut self.view_state {
             // The probe has measured the start of the validators, which does not recur.
@@ -548,16 +552,21 @@ impl LeaderMonitor {
             }
         }
         let min_view_duration = self.compute_min_view_duration(oldest);
+        let delay = self.probe_delay.compute_value(self.base_timeout.get_minimum(), self.round_trip);
         let find_probe_time = |monitor: &Self| {
             let repeat_time =
                 monitor.prober.get_send_time().map_or(now, |time| time + RETRANSMISSION_INTERVAL);
             monitor
-                .compute_probe_time(oldest)
+                .compute_probe_time(oldest, delay)
                 .into_iter()
                 .chain(min_view_duration.and(Some(repeat_time)))
                 .min()
         };
         let is_probe_due = find_probe_time(self).is_some_and(|time| time <= now);
+        if is_probe_due {
+            let due_time = self.compute_probe_time(oldest, Duration::ZERO).unwrap_or(now);
+            self.probe_delay.record_probe(now, now.saturating_sub(due_time).min(delay));
+        }
         let probe =
             is_probe_due.then(|| self.build_probe(now, min_view_duration.unwrap_or_default(), light_client));
         self.view_state.as_mut()?.has_probe |= is_probe_due;
@@ -658,13 +667,14 @@ impl LeaderMonitor {
     }
 
     /// The deadline, once a quorum has answered a probe from the last base timeout before it. Votes that were ahead of
-    /// those replies may just have reached the leader, so it also gets as long again as the probe took. That counts from
+    /// those replies may just have reached the leader, so it gets twice the probe's time from when that was due. That counts from
     /// at most a probe interval after the deadline, or each periodic probe on a slow network would postpone the failure.
     fn compute_failure_time(&self, oldest: Option<PendingBatch>) -> Option<Duration> {
         let view_state = self.view_state.as_ref().filter(|view_state| view_state.failure_time.is_none())?;
         let deadline = view_state.deadline.compute_deadline(oldest?, self.get_base_timeout());
         let (send_time, duration) = self.prober.get_last_result()?;
-        let vote_time = send_time.min(deadline + self.compute_probe_interval()) + 2 * duration;
+        let due_time = self.probe_delay.get_due_time(send_time);
+        let vote_time = due_time.min(deadline + self.compute_probe_interval()) + 2 * duration;
         (send_time + self.get_base_timeout() >= deadline).then(|| deadline.max(vote_time))
     }
 
@@ -675,10 +685,11 @@ impl LeaderMonitor {
             .mul_f64(PROBE_LEAD_FACTOR)
     }
 
-    /// A probe leaves at the deadline or shortly before, and then twice per base timeout until the view has ended. One also
+    /// A probe is due at the deadline or shortly before, and then twice per base timeout until the view has ended. One also
     /// leaves each second while `oldest` would be late on a quiet machine, so that the base timeout follows the load.
     /// A slow result is measured again at that higher rate, or a leader that has stopped would keep the late deadline.
-    fn compute_probe_time(&self, oldest: Option<PendingBatch>) -> Option<Duration> {
+    /// A probe that a late batch makes due leaves `delay` later.
+    fn compute_probe_time(&self, oldest: Option<PendingBatch>, delay: Duration) -> Option<Duration> {
         // Prompt probes would postpone the failure. The periodic ones go on, since the last result may be from an outage:
         // while an honest validator is down, a hostile one chooses its duration by the open probe that it answers.
         if self.compute_failure_time(oldest).is_some() {
@@ -692,8 +703,9 @@ impl LeaderMonitor {
                 // Only probes show whether the leader's transfer goes on.
                 deadline
                     .compute_late_time(oldest?, self.base_timeout.get_minimum())
-                    .saturating_sub(self.transfer.get_timeout()),
-                deadline.compute_deadline(oldest?, base_timeout)
+                    .saturating_sub(self.transfer.get_timeout())
+                    + delay,
+                deadline.compute_deadline(oldest?, base_timeout) + delay
                     - self.compute_probe_lead(deadline.compute_round_timeout(base_timeout)),
             ),
         };

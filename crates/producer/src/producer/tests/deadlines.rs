@@ -238,6 +238,27 @@ fn leader_with_slack_is_not_probed_before_a_batch_is_three_intervals_old() {
     assert!(list_message_kinds(&fixture.poll_output()).contains(&"probe"));
 }
 
+/// Returns when the next view's probe leaves and when that view ends, in milliseconds, if that probe takes `reply_delay`.
+fn measure_view_after_probe(previous_reply_delay: Duration, reply_delay: Duration) -> [u128; 2] {
+    let mut fixture = Fixture::start_active();
+    fixture.measure_deadline(previous_reply_delay);
+    let (view, probe_time) = (fixture.producer.get_status().view, fixture.wait_for_probe());
+    let probe_id = fixture.now.elapsed.as_nanos() as u64;
+    fixture.now.elapsed += reply_delay;
+    (0..3).for_each(|sender| fixture.deliver_probe_reply(sender, view, probe_id));
+    [probe_time, probe_time + reply_delay + fixture.wait_for_next_view(3, reply_delay)]
+        .map(|time| time.as_millis())
+}
+
+#[test]
+fn probe_waits_for_most_of_the_time_of_a_quiet_one_and_the_view_ends_at_the_same_time() {
+    let [quiet_delay, slow_delay] = [30, 40].map(Duration::from_millis);
+    assert_eq!(measure_view_after_probe(PROMPT_REPLY, quiet_delay), [66, 125]);
+    assert_eq!(measure_view_after_probe(quiet_delay, quiet_delay), [87, 125]);
+    assert_eq!(measure_view_after_probe(PROMPT_REPLY, slow_delay), [66, 145]);
+    assert_eq!(measure_view_after_probe(quiet_delay, slow_delay), [87, 145]);
+}
+
 #[test]
 fn no_leader_is_deposed_without_a_batch_or_without_the_replies_of_a_quorum() {
     let mut fixture = Fixture::start_active();
