@@ -13,20 +13,30 @@ use wildgate_types::{Height, History, OFFERED_CHECKPOINT_COUNT, Peer};
 use crate::boundaries::SegmentLimits;
 use crate::restore::RestoredChain;
 
-/// All validators reach a segment's end in the same block. They seal it one after the other, this far apart.
-const STAGGER_INTERVAL: Duration = Duration::from_millis(300);
+/// All validators reach a segment's end in the same block. They seal it one after the other, at most this far apart.
+const STAGGER_INTERVAL: Duration = Duration::from_millis(400);
 /// Larger networks share the time of this many validators.
 const MAX_STAGGERED_COUNT: usize = 100;
-/// The share of the next segment by which the last validator has sealed, however fast the log grows.
-const MAX_EXCESS_FILL: f64 = 0.5;
+/// The share of the next segment over which the turns are spread, at the rate at which the last one grew. A seal also
+/// copies that excess, so a higher share lowers the rate of the work and raises its total.
+const SPREAD_FILL: f64 = 0.75;
+/// The share of the next segment by which the last validator has sealed, even if the log grows faster than before.
+const MAX_EXCESS_FILL: f64 = 1.0;
+/// The same for the first validator.
+const MIN_EXCESS_FILL: f64 = 0.25;
 
+/// The turns follow the time and not the fill. Validators defer their commits, and then all see the fill rise at once,
+/// at a change of the leader.
 pub struct SealSchedule {
     /// This node's turn, from 0 to 1.
     turn: f64,
-    delay: Duration,
+    /// The longest time over which the turns are spread.
+    max_spread: Duration,
     start_time: Instant,
-    /// When a segment was first seen complete.
-    due_time: Option<Instant>,
+    /// The time and the fill of the first poll since the last attempt.
+    first_poll: Option<(Instant, f64)>,
+    /// This node's turn for the segment that is complete.
+    seal_time: Option<Instant>,
     /// The committed height at the last attempt.
     attempted_height: Height,
 }
@@ -37,19 +47,34 @@ impl SealSchedule {
             Peer::Validator(index) => index.to_usize() as f64 / validator_count as f64,
             _ => 0.5,
         };
-        let delay = (STAGGER_INTERVAL * validator_count.min(MAX_STAGGERED_COUNT) as u32).mul_f64(turn);
-        Self { turn, delay, start_time: now, due_time: None, attempted_height: Height(0) }
+        let max_spread = STAGGER_INTERVAL * validator_count.min(MAX_STAGGERED_COUNT) as u32;
+        Self {
+            turn,
+            max_spread,
+            start_time: now,
+            first_poll: None,
+            seal_time: None,
+            attempted_height: Height(0),
+        }
     }
 
     /// Whether to seal now. `fill` is from [`SegmentLimits::compute_fill`].
     pub fn poll_turn(&mut self, now: Instant, fill: f64, committed_height: Height) -> bool {
-        self.due_time = (fill >= 1.0).then(|| self.due_time.unwrap_or(now));
-        let Some(due_time) = self.due_time else { return false };
+        let (first_time, first_fill) = *self.first_poll.get_or_insert((now, fill));
+        let compute_seal_time = || {
+            let spread_s = SPREAD_FILL * (now - first_time).as_secs_f64() / (fill - first_fill);
+            let spread = Duration::try_from_secs_f64(spread_s)
+                .map_or(self.max_spread, |spread| spread.min(self.max_spread));
+            now + spread.mul_f64(self.turn)
+        };
+        self.seal_time = (fill >= 1.0).then(|| self.seal_time.unwrap_or_else(compute_seal_time));
+        let Some(seal_time) = self.seal_time else { return false };
         // After a launch on long logs, all nodes have the excess at once.
-        let wait_start = if fill >= 1.0 + self.turn * MAX_EXCESS_FILL { self.start_time } else { due_time };
-        let is_due = now >= wait_start + self.delay && committed_height > self.attempted_height;
+        let is_overfull = fill >= 1.0 + MIN_EXCESS_FILL + self.turn * (MAX_EXCESS_FILL - MIN_EXCESS_FILL)
+            && now >= self.start_time + self.max_spread.mul_f64(self.turn);
+        let is_due = (now >= seal_time || is_overfull) && committed_height > self.attempted_height;
         if is_due {
-            (self.due_time, self.attempted_height) = (None, committed_height);
+            (self.first_poll, self.seal_time, self.attempted_height) = (None, None, committed_height);
         }
         is_due
     }
@@ -104,25 +129,32 @@ mod tests {
 
     use super::*;
 
-    /// The poll at which each of 100 validators seals, if a segment ends at poll 0 and the next takes `poll_count` polls.
-    fn list_seal_polls(poll_count: u32) -> Vec<u32> {
+    /// The poll at which each of 100 validators seals, of ten a second. The segment ends at poll 0, 100 s after the launch.
+    fn list_seal_polls(get_fill: impl Fn(i32) -> f64) -> Vec<i32> {
         let (launch_time, interval) = (Instant::now(), Duration::from_millis(100));
         let find_poll = |index| {
             let mut schedule = SealSchedule::new(Peer::Validator(ValidatorIndex(index)), 100, launch_time);
-            let is_turn = |&poll: &u32| {
-                let fill = 1.0 + f64::from(poll) / f64::from(poll_count);
-                schedule.poll_turn(launch_time + interval * (1_000 + poll), fill, Height(1))
+            let is_turn = |&poll: &i32| {
+                schedule.poll_turn(launch_time + interval * (1_000 + poll) as u32, get_fill(poll), Height(1))
             };
-            (0..).find(is_turn).unwrap()
+            (-1_000..).filter(|&poll| get_fill(poll) >= 0.0).find(is_turn).unwrap()
         };
         (0..100).map(find_poll).collect()
     }
 
     #[test]
-    fn validators_seal_in_turn_on_a_stalled_chain_and_within_half_a_segment_on_a_fast_one() {
-        for (poll_count, max_poll) in [(u32::MAX, 300), (400, 200)] {
-            let polls = list_seal_polls(poll_count);
+    fn validators_seal_in_turn_on_a_stalled_chain_and_before_the_next_segment_ends_on_a_fast_one() {
+        let stalled = list_seal_polls(|poll| if poll < 0 { 0.5 } else { 1.0 });
+        let steady = list_seal_polls(|poll| 1.0 + f64::from(poll) / 200.0);
+        let accelerated = list_seal_polls(|poll| 1.0 + f64::from(poll) / if poll < 0 { 1e6 } else { 200.0 });
+        for (polls, max_poll) in [(stalled, 400), (steady, 150), (accelerated, 200)] {
             assert!(polls.is_sorted_by(|first, second| first < second) && polls[99] <= max_poll, "{polls:?}");
         }
+    }
+
+    #[test]
+    fn commits_in_bursts_cause_no_burst_of_seals() {
+        let polls = list_seal_polls(|poll| 1.0 + f64::from(poll.div_euclid(50)) / 8.0);
+        assert!(polls.windows(5).all(|polls| polls[4] - polls[0] >= 10), "{polls:?}");
     }
 }
