@@ -29,6 +29,7 @@ pub(crate) fn start_read_runtimes(core_count: usize) -> io::Result<ReadLimits> {
         backlog_runtime: start_runtime("gateway-reads", thread_count, || {
             lower_thread_priority(ThreadPriority::Read)
         })?,
+        yield_backlog_core: std::thread::yield_now,
         concurrency: MIN_CONCURRENCY.max(thread_count / 2),
         max_response_bytes: MAX_RESPONSE_BYTES,
         max_cached_bytes: MAX_CACHED_BYTES,

@@ -16,6 +16,9 @@ const MAX_OUTPUT_BATCH_COUNT: usize = 256;
 /// A page of draws that starts further from the end of the log is bulk work, such as for all draws of a round: it takes
 /// few bytes from each of many batches. It runs in `LogRegion::Backlog`, and caches only the batches within this distance.
 const DRAW_TAIL_RECORD_COUNT: u64 = 1 << 14;
+/// About 0.3 ms of work. All draws of a round become ready together, and a thread that resolves them for a whole time
+/// slice delays the last votes of each block. See `journal/background-bursts.md`.
+const DRAW_COUNT_PER_YIELD: usize = 64;
 /// About what an event adds to its record.
 const ENTRY_OVERHEAD_BYTES: usize = 64;
 
@@ -149,11 +152,15 @@ impl Scan {
 
     /// Returns true if `output` has reached `self.limit` or `max_bytes`.
     pub fn append_entry(&self, entry: ScannedRecord<'_>, output: &mut ScanOutput, max_bytes: usize) -> bool {
+        let reader = entry.reader;
         if output.entry_count == 0 {
             self.open_page(&mut output.bytes);
         }
         (self.format.write_entry)(&mut output.bytes, entry);
         output.entry_count += 1;
+        if self.format.kind == EntryKind::Draw && output.entry_count.is_multiple_of(DRAW_COUNT_PER_YIELD) {
+            reader.scheduler.yield_core(reader.region);
+        }
         output.entry_count == self.limit || output.bytes.len() >= max_bytes
     }
 

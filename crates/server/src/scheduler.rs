@@ -16,6 +16,8 @@ pub struct ReadLimits {
     pub tail_runtime: Handle,
     /// Runs all other reads.
     pub backlog_runtime: Handle,
+    /// Gives the core of a thread of `backlog_runtime` to any other runnable thread.
+    pub yield_backlog_core: fn(),
     /// The unfiltered reads of each `LogRegion`, size and `BatchAccess` that run at once. Each holds one page and one batch.
     pub concurrency: usize,
     /// The total of the responses that clients have not read yet.
@@ -28,7 +30,14 @@ impl ReadLimits {
     /// For a node that reads on its current runtime, and caches only the latest batch.
     pub fn on_current_runtime(concurrency: usize, max_response_bytes: usize) -> Self {
         let (tail_runtime, backlog_runtime) = (Handle::current(), Handle::current());
-        Self { tail_runtime, backlog_runtime, concurrency, max_response_bytes, max_cached_bytes: 0 }
+        Self {
+            tail_runtime,
+            backlog_runtime,
+            yield_backlog_core: || {},
+            concurrency,
+            max_response_bytes,
+            max_cached_bytes: 0,
+        }
     }
 }
 
@@ -62,6 +71,7 @@ pub(crate) enum BatchAccess {
 pub(crate) struct ReadScheduler {
     /// By `LogRegion`.
     runtimes: [Handle; 2],
+    yield_backlog_core: fn(),
     /// By `LogRegion`, `BatchAccess` and `ReadSize`.
     permits: [[[Arc<Semaphore>; 2]; 2]; 2],
 }
@@ -70,12 +80,20 @@ impl ReadScheduler {
     pub fn new(limits: &ReadLimits) -> Self {
         Self {
             runtimes: [limits.tail_runtime.clone(), limits.backlog_runtime.clone()],
+            yield_backlog_core: limits.yield_backlog_core,
             permits: from_fn(|_| from_fn(|_| from_fn(|_| Arc::new(Semaphore::new(limits.concurrency))))),
         }
     }
 
     pub fn get_runtime(&self, region: LogRegion) -> &Handle {
         &self.runtimes[region as usize]
+    }
+
+    /// Does nothing in `LogRegion::Tail`, whose reads must keep up with the writes.
+    pub fn yield_core(&self, region: LogRegion) {
+        if region == LogRegion::Backlog {
+            (self.yield_backlog_core)();
+        }
     }
 
     /// Dropping the result cancels `read`.

@@ -1,4 +1,4 @@
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
@@ -71,6 +71,21 @@ async fn readers_of_an_unavailable_batch_fail_together_and_delay_no_other_read()
         assert_eq!(read.await.unwrap().status(), 503);
     }
     assert!(start_time.elapsed() < 61 * SECOND);
+}
+
+#[tokio::test]
+async fn only_a_page_of_old_draws_yields_the_core() {
+    static YIELD_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let (log, reader) = TestLog::create_reader();
+    let record = r#"{"kind":"d","data":0,"draw":{"id":"a","round":9,"type":"shuffle","size":4,"count":1}}"#;
+    (0..20).for_each(|_| log.append_batch(vec![record.to_owned(); 1_000]));
+    let yield_backlog_core = || _ = YIELD_COUNT.fetch_add(1, Ordering::Relaxed);
+    let limits = ReadLimits { yield_backlog_core, ..ReadLimits::on_current_runtime(1, 32 << 20) };
+    let router = build_read_router(reader.index, log, limits);
+    for (query, expected_count) in [("draws?from=0", 10), ("draws?from=19000", 0), ("records?from=0", 0)] {
+        assert_eq!(spawn_read(&router, &format!("/v1/{query}&limit=640")).await.unwrap().status(), 200);
+        assert_eq!(YIELD_COUNT.swap(0, Ordering::Relaxed), expected_count, "{query}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
