@@ -13,9 +13,10 @@ Their tests let a first attempt arrive at once. If it spends 100 ms in a proxy, 
 
 An attempt's deadline is the end of its window, and the attempt is refused if a *horizon* is later. The horizons are the last time at which keys were forgotten, and the last time at which
 a 422 may have been given: by this holder, by an earlier one, or to this attempt on its arrival. Each has the window that was in force.
+A 422 or a takeover since the attempt's arrival [counts as one at the time of the decision](bugs/delayed-attempt-is-saved-after-its-refusal.md).
 
 The four conditions became one through the age of an attempt without the header. It was a whole window for forgotten keys, and 0 for refusals. It is now the window minus the margin for both.
-A key outlives the window by the margin, so that is enough for forgotten keys. For refusals it leaves three quarters of the default window for a proxy.
+A key outlives the window by the margin, so that is enough for forgotten keys. For refusals it leaves three quarters of the default window for a proxy, but nothing of a window of 1 s.
 
 ## Options
 

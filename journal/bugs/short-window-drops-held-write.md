@@ -12,4 +12,4 @@ Exempting a fault's delay would be wrong: `save_late` does not hold the retries 
 **Cost.** One time covers all keys, so the 422 of another key, or a move of the lease, still drops a write that is held for longer than the window.
 
 **Tests.** `test_write_that_a_fault_holds_beyond_the_window_is_saved`, `test_held_write_is_not_saved_after_the_former_holder_has_refused_its_retry`,
-`wait_is_refused_only_if_a_refusal_has_followed_its_deadline`. [One deadline](../attempt-deadline.md) has since replaced this rule.
+`wait_beyond_the_deadline_is_refused_only_if_a_refusal_has_followed_the_arrival`. [One deadline](../attempt-deadline.md) has since replaced this rule.

@@ -230,10 +230,10 @@ def test_held_write_is_not_saved_after_the_former_holder_has_refused_its_retry(s
     assert network.get_status(index=1)["record_count"] == 2
 
 
-def start_attempt(stack, network, index):
+def start_attempt(stack, network, index, headers=""):
     """Sends `BODY` with the key `bet`, and returns the stream of its response."""
     connection = stack.enter_context(socket.create_connection(parse_address(network.get_url(index=index)), 60))
-    connection.sendall(build_write_head(BODY, "Idempotency-Key: bet\r\n") + BODY)
+    connection.sendall(build_write_head(BODY, f"Idempotency-Key: bet\r\n{headers}") + BODY)
     return stack.enter_context(connection.makefile("rb"))
 
 
@@ -278,3 +278,17 @@ def test_held_write_is_not_saved_after_a_replaced_holder_has_refused_its_retry(s
     retry_status = read_message(stack.enter_context(connection.sock.makefile("rb")))[9:12]
     network.end_fault(fault_id)
     assert (retry_status, read_message(first_stream)[9:12]) != (b"422", b"200")
+
+
+@pytest.mark.parametrize(("window_s", "age_ms"), [(1, None), (3, 1000)])
+def test_held_attempt_that_a_proxy_has_delayed_is_not_saved_after_its_refusal(stack, start_network, window_s, age_ms):
+    """The gateway does not see the delay, so the 422 precedes the deadline that it computes for the held attempt."""
+    network = start_network(f'gateways = 2\nretain = "1GB"\nretry_window = "{window_s}s"\n')
+    network.retry_write().require_body()
+    fault_id = network.inject_fault("hold_write", gateways=[1], key=BET["key"])
+    stream = start_attempt(stack, network, 1, f"Wildgate-Retry-Age: {age_ms}\r\n" if age_ms else "")
+    require_setup(wait_until(lambda: network.list_started_faults()[0]["request_count"], 30), "no attempt is held")
+    assert_expired(send_retry(network, "bet", {"Wildgate-Retry-Age": str(window_s * 1000 + 50)}))
+    time.sleep(window_s)
+    network.end_fault(fault_id)
+    assert (read_message(stream)[9:12], network.get_status()["record_count"]) == (b"422" if age_ms else b"503", 1)

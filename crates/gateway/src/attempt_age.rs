@@ -67,8 +67,10 @@ impl AttemptAge {
         retry_window_s: Option<u32>,
         horizon: Option<KeyHorizon>,
     ) -> Result<(), Problem> {
-        // The arrival counts too, so that the answer to an old retry does not depend on other requests.
-        let time_us = last_refusal_us.load(Ordering::Relaxed).max(self.arrival_us);
+        // Any 422 since the arrival may be this write's, because a proxy's delay makes the attempt seem younger.
+        // Otherwise the arrival counts, so that the answer to an old retry does not depend on other requests.
+        let has_refusal_followed = last_refusal_us.load(Ordering::Relaxed) >= self.arrival_us;
+        let time_us = if has_refusal_followed { now_us } else { self.arrival_us };
         let refusal_horizon = retry_window_s.map(|retry_window_s| KeyHorizon { time_us, retry_window_s });
         if !horizon.into_iter().chain(refusal_horizon).any(|horizon| self.is_expired_at(horizon)) {
             return Ok(());
@@ -127,13 +129,18 @@ mod tests {
     }
 
     #[test]
-    fn wait_is_refused_only_if_a_refusal_has_followed_its_deadline() {
-        for (retry_age_ms, deadline_us) in [(None, 2_000_010), (Some(3_000), 5_000_010)] {
+    fn wait_beyond_the_deadline_is_refused_only_if_a_refusal_has_followed_the_arrival() {
+        for (window_s, retry_age_ms, deadline_us) in
+            [(1, None, 1_000_010), (8, None, 2_000_010), (8, Some(3_000), 5_000_010)]
+        {
             let attempt = AttemptAge { arrival_us: 10, retry_age_ms };
-            let is_admitted = |last_refusal_us: u64| {
-                attempt.check_new_key(90_000_000, &last_refusal_us.into(), Some(8), None).is_ok()
+            let list_admissions = |now_us| {
+                [9, 10, 11, deadline_us].map(|last_refusal_us| {
+                    attempt.check_new_key(now_us, &last_refusal_us.into(), Some(window_s), None).is_ok()
+                })
             };
-            assert_eq!([9, deadline_us, deadline_us + 1].map(is_admitted), [true, true, false]);
+            assert_eq!(list_admissions(deadline_us), [true; 4]);
+            assert_eq!([deadline_us + 1, 9_000_000].map(list_admissions), [[true, false, false, false]; 2]);
         }
     }
 
