@@ -100,3 +100,18 @@ def test_unused_turns_of_a_crashed_gateway_go_to_later_requests(cluster, index, 
 
     assert wait_until(send_reads, 30 if is_restarted else 2), f"turns are lost: {sum(refusal_counts)} of 3 refusals"
     assert sum(refusal_counts) + count_refused_reads(cluster, index) == 3
+
+
+@pytest.mark.parametrize(("gateway_count", "per_key"), [(1, False), (1, True), (2, False), (2, True)])
+def test_crash_before_a_commit_leaves_the_turn_to_a_later_write(start_network, gateway_count, per_key):
+    """`delay_receipt` counts a write at its commit."""
+    network = start_network(f"gateways = {gateway_count}")
+    network.retry_write().require_body()
+    network.inject_fault("delay_receipt", count=1, per_key=per_key, delay="10ms")
+    pause_id = network.inject_fault("pause", validators=[0, 1])
+    require_setup(network.write_records(key="lost", timeout_s=1).status == 0, "the write has a response")
+    network.restart_gateway(gateways=[0])
+    network.end_fault(pause_id)
+    for _ in range(3):
+        network.retry_write().require_body()
+    assert wait_until(lambda: network.list_started_faults()[0]["request_count"], 10) == 1

@@ -11,7 +11,7 @@ use wildgate_api::Receipt;
 use wildgate_api::activity::{
     MAX_OTHER_KEY_BYTES, MAX_SELECTED_REQUEST_COUNT, SelectedRequest, SelectionEvent,
 };
-use wildgate_directives::shared_counters::{COUNT_COUNTER_ID, Counts};
+use wildgate_directives::shared_counters::{COUNT_COUNTER_ID, Counts, add_counts};
 use wildgate_directives::{FaultId, NodeFaults, RequestAction, RequestFault, RequestLimit};
 use wildgate_node::node_process::counter_file::{CounterFile, Counters};
 use wildgate_node::tracer::record_event;
@@ -41,6 +41,9 @@ pub(super) struct RequestSelector {
     pub recorder: AppRecorder,
     activity: Arc<ActivityLog>,
     counters: Mutex<CounterFile>,
+    /// Of the unconfirmed selections of faults without `shared_counters`. They enter `counters` only with the
+    /// confirmation, so that a crash leaves them to later requests. Lock it before `counters`.
+    pending_turns: Mutex<Counts>,
     controller: ControllerClient,
     state: Mutex<SelectorState>,
 }
@@ -64,11 +67,10 @@ pub(super) struct Selection {
     /// Depends only on the fault's seed and the first subject.
     pub seed: u64,
     selector: Arc<RequestSelector>,
-    /// The counters that this selection has raised.
-    counter_ids: BTreeSet<u64>,
+    /// 1 for each counter that this selection has raised. Empty once it is confirmed or has returned them.
+    turns: Counts,
     ends_by_count: bool,
     plan_counters: Option<Arc<PlanCounters>>,
-    is_confirmed: bool,
     record_index: usize,
     request: SelectedRequest,
     other_keys: BTreeSet<String>,
@@ -83,7 +85,8 @@ impl RequestSelector {
         activity: Arc<ActivityLog>,
         controller: ControllerClient,
     ) -> Self {
-        Self { faults, recorder, activity, counters: counters.into(), controller, state: Mutex::default() }
+        let (counters, pending_turns, state) = (counters.into(), Mutex::default(), Mutex::default());
+        Self { faults, recorder, activity, counters, pending_turns, controller, state }
     }
 
     /// `None` if the changes cannot be stored, which the trace shows as a gap.
@@ -165,7 +168,7 @@ impl RequestSelector {
         // All faults share the counter file, and the plan has separate counters for each.
         let id_mask = if fault.shared_counters.is_some() { 0 } else { fault_hash };
         let plan_counters = self.get_plan_counters(fault);
-        let take_turns = |counters: &mut Counters, raised_limits: &mut Counts| {
+        let take_turns = |counters: &mut Counters, pending_turns: &Counts, raised_limits: &mut Counts| {
             let mut turn_limits = Counts::new();
             let mut matches = matches.clone();
             if fault.filter.skip > 0 {
@@ -178,7 +181,9 @@ impl RequestSelector {
             }
             let has_turn = |(_, labels): &(usize, &Labels)| {
                 let limits = list_limits(fault, request, labels).map(|(id, limit)| (id ^ id_mask, limit));
-                let has_turn = limits.clone().all(|(id, limit)| counters.get_count(id) < limit);
+                let has_turn = limits
+                    .clone()
+                    .all(|(id, limit)| counters.get_count(id) + pending_turns.get(&id).unwrap_or(&0) < limit);
                 turn_limits.extend(limits.filter(|_| has_turn));
                 has_turn
             };
@@ -191,24 +196,32 @@ impl RequestSelector {
                     return None;
                 }
             }
-            turn_limits.keys().for_each(|id| _ = counters.add_count(*id, 1));
-            for id in plan_counters
-                .iter()
-                .flat_map(|plan| turn_limits.keys().map(|id| hash_used_turns(plan.share_id, *id)))
-            {
-                if counters.add_own_count(id, 0) == 0 {
-                    counters.add_own_count(id, 1);
+            if let Some(plan) = &plan_counters {
+                for id in turn_limits.keys() {
+                    counters.add_count(*id, 1);
+                    let used_id = hash_used_turns(plan.share_id, *id);
+                    if counters.add_own_count(used_id, 0) == 0 {
+                        counters.add_own_count(used_id, 1);
+                    }
                 }
             }
             raised_limits.extend(&turn_limits);
-            Some((matches, seed, turn_limits.into_keys().collect()))
+            Some((matches, seed, Counts::from_iter(turn_limits.into_keys().map(|id| (id, 1)))))
         };
-        let change_counts = |counts: Option<&mut Counts>, limits: &mut Counts| {
-            self.change_counters(fault.id, counts, |counters| take_turns(counters, limits))?
+        let change_counts = |counts: Option<&mut Counts>, pending_turns: &Counts, limits: &mut Counts| {
+            self.change_counters(fault.id, counts, |counters| take_turns(counters, pending_turns, limits))?
         };
-        let (matches, seed, counter_ids) = match &plan_counters {
-            Some(counters) => counters.take_turns(|counts, limits| change_counts(Some(counts), limits)).await,
-            None => change_counts(None, &mut Counts::new()),
+        let (matches, seed, turns) = match &plan_counters {
+            Some(counters) => {
+                counters
+                    .take_turns(|counts, limits| change_counts(Some(counts), &Counts::new(), limits))
+                    .await
+            }
+            None => {
+                let mut pending_turns = self.pending_turns.lock();
+                change_counts(None, &pending_turns, &mut Counts::new())
+                    .inspect(|(.., turns)| add_counts(&mut pending_turns, turns, 1))
+            }
         }?;
         let (record_index, first) = matches[0];
         Some(Selection {
@@ -218,10 +231,9 @@ impl RequestSelector {
             subjects: matches.iter().map(|(_, labels)| request.hash_subject(labels)).collect(),
             seed,
             selector: self.clone(),
-            counter_ids,
+            turns,
             ends_by_count: fault.filter.get_max_count().is_some(),
             plan_counters,
-            is_confirmed: false,
             record_index,
             request: SelectedRequest {
                 time_unix_ms: get_unix_time_ms(),
@@ -331,13 +343,7 @@ pub(super) fn derive_fraction(seed: u64, index: u64) -> f64 {
 
 impl Selection {
     pub fn confirm_request(&mut self) -> FaultId {
-        self.is_confirmed = true;
-        if let Some(plan) = self.plan_counters.as_ref().filter(|_| !self.counter_ids.is_empty()) {
-            let ids = self.counter_ids.iter().map(|id| hash_used_turns(plan.share_id, *id));
-            self.selector.change_counters(self.fault_id, None, |counters| {
-                ids.for_each(|id| _ = counters.add_count(id, 1))
-            });
-        }
+        self.store_used_turns();
         if let Some(counters) = self.plan_counters.as_ref().filter(|_| self.ends_by_count) {
             counters.count_request();
         }
@@ -347,15 +353,27 @@ impl Selection {
         self.fault_id
     }
 
+    fn store_used_turns(&mut self) {
+        let (turns, plan) = (std::mem::take(&mut self.turns), self.plan_counters.as_ref());
+        if turns.is_empty() {
+            return;
+        }
+        let ids = turns.keys().map(|&id| plan.map_or(id, |plan| hash_used_turns(plan.share_id, id)));
+        let mut pending_turns = self.selector.pending_turns.lock();
+        let result = self.selector.change_counters(self.fault_id, None, |counters| {
+            ids.for_each(|id| _ = counters.add_count(id, 1))
+        });
+        // A turn that cannot be stored stays pending, so that no other request gets it.
+        if result.is_some() && plan.is_none() {
+            add_counts(&mut pending_turns, &turns, -1);
+        }
+    }
+
     /// Leaves the turn of an unconfirmed selection to a later request. The future completes once every gateway can take it.
     pub fn return_turn(&mut self) -> impl Future<Output = ()> + use<> {
-        let counter_ids = std::mem::take(&mut self.counter_ids);
-        let turns =
-            Counts::from_iter(counter_ids.into_iter().filter(|_| !self.is_confirmed).map(|id| (id, 1)));
+        let turns = std::mem::take(&mut self.turns);
         if self.plan_counters.is_none() && !turns.is_empty() {
-            self.selector.change_counters(self.fault_id, None, |counters| {
-                turns.keys().for_each(|id| _ = counters.add_count(*id, -1))
-            });
+            add_counts(&mut self.selector.pending_turns.lock(), &turns, -1);
         }
         OptionFuture::from(self.plan_counters.as_ref().map(|counters| counters.return_turns(&turns)))
             .map(drop)
