@@ -1,5 +1,6 @@
 """The progress that responses state, and the reads that an SDK accepts for it."""
 
+import subprocess
 from urllib.parse import urlsplit
 
 import pytest
@@ -7,7 +8,8 @@ import pytest
 import wildgate
 from harness.conditions import require_setup, wait_until
 from harness.connections import open_connection
-from harness.records import BET
+from harness.processes import BINARY
+from harness.records import BET, build_bet
 
 ORIGIN = "http://localhost:5173"
 PROGRESS_HEADERS = ["wildgate-instance", "wildgate-start-height", "wildgate-height", "wildgate-stalled"]
@@ -90,3 +92,19 @@ def test_client_gets_the_old_reads_of_a_trusted_validator(start_network):
     client.submit_records([BET])
     client.submit_records([BET])
     assert len(list(client.read_records())) < 2
+
+
+def test_tail_prints_no_page_of_a_new_network_at_its_url(stack, start_network, create_network):
+    """The first page exceeds the pipe's buffer, so `tail` requests the second only after the replacement."""
+    old_network = start_network("")
+    old_network.save_records([build_bet("old")] * 10_001)
+    command = [BINARY, "tail", "--url", url := old_network.get_url(), "--from", "0", "--no-follow"]
+    tail = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True))
+    stack.callback(tail.kill)
+    require_setup(tail.stdout.readline(), "tail has printed no record")
+    old_network.stop_nodes()
+    new_network = create_network("new")
+    new_network.start_nodes("--validators", 4, "--port", urlsplit(url).port)
+    new_network.save_records([build_bet("new")] * 10_001)
+    output, errors = tail.communicate(timeout=60)
+    assert (output.count('"new"'), tail.returncode, "another one is" in errors) == (0, 1, True)

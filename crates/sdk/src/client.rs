@@ -84,6 +84,17 @@ impl Client {
         self
     }
 
+    /// As `with_instance_id`, for the network of the latest response. It keeps a series of pages in one log.
+    #[must_use]
+    pub fn with_current_instance(mut self) -> Self {
+        let pool = &self.endpoint.pool;
+        let instance_id = pool.predict_source(pool.get_current()).instance_id;
+        if !instance_id.is_empty() {
+            self.endpoint.instance_id.get_or_insert(instance_id);
+        }
+        self
+    }
+
     /// Sets the bearer token that a gateway requires for writes when it is not on loopback.
     #[must_use]
     pub fn with_token(mut self, token: &str) -> Self {

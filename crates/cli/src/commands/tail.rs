@@ -48,7 +48,7 @@ pub async fn run_tail(arguments: Arguments) -> Result<ExitCode> {
     let (from, limit) = (arguments.from.unwrap_or(default_from), arguments.limit.unwrap_or(usize::MAX));
     let mut output = BufWriter::new(BlockingStream(io::stdout().lock()));
     if arguments.no_follow {
-        print_pages(&client, from..record_count, limit, &mut output).await?;
+        print_pages(&client.with_current_instance(), from..record_count, limit, &mut output).await?;
     } else {
         print_stream(client.follow_records(Position(from)), limit, &mut output).await?;
     }
