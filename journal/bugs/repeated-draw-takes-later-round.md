@@ -19,7 +19,7 @@ So a fix must store the binding durably before the draw leaves the client. A pro
 | A new binding after each `round_due` | 36 ms | 80 ms | 0 | 200 |
 
 The second flags draws that were in time, because the round closes during the binding's commit. The third avoids that, but doubles the latency and puts a record that the app never wrote before each draw,
-which breaks programs that read the whole log. Hiding it needs requests without records in the chain, and so a new format of the chain, a route, and a second request in every SDK.
+which breaks programs that read the whole log. Hiding it needs requests without records in the chain, a route, and a second request in every SDK.
 
 A binding in the holder's memory needs no format. But a draw that a leader has seen is lost only when that gateway fails, and the binding would be lost with it.
 
@@ -52,6 +52,13 @@ If nothing was stored before that attempt left, all requests and all state are e
 | The controller's plan | It ends with the launch, and would stop draws without a majority of machines, and put [its commit on a write's path](counted-fault-delays-other-writes.md). |
 | An ordinary record | It is the first prototype: programs read records that they never wrote. |
 
-So only the chain can keep the binding. A fix is possible as a feature with a format of its own, at twice the latency of each keyed draw. It was not built.
+So a fix needs a store that a quorum keeps, and a round trip to it before each keyed draw, which doubles that draw's latency. It was not built.
+
+We first concluded that this needs a new format of the chain. A review found no way around the round trip, but two stores that need no such format:
+
+| Store | What it needs |
+|---|---|
+| A request with a key and no records | The payload's format already has it: such a request seals and decodes, alone or beside others, and takes no position. Release 0.5.0 has the same checks. The gateways and the audit skip the payload of a batch without records, so they would have to read it. Only the codec was tried. |
+| A register on a quorum of validators, outside the chain | It is available whenever a draw can be saved. It needs messages, a file on each validator, and its own repair and snapshots. |
 
 A first attempt that passes a public `round` is the same ambiguity in the other direction. That draw is saved as `late`, which is true.
