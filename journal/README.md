@@ -45,6 +45,8 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [probes-in-timely-rounds](probes-in-timely-rounds.md): A probe no longer delays a new leader's first rounds
 - [postponed-checks](postponed-checks.md): Forged certificates no longer stall all validators at once
 - [bursts-on-a-slow-core](bursts-on-a-slow-core.md): Which checks make blocks slow on a busy core, and how they feed each other
+- [checks-after-hostile-turns](checks-after-hostile-turns.md): The pairing checks that all voters ran at once, and which of them could be dropped
+- [delayed-probes](delayed-probes.md): Probes that wait before they leave
 
 ## The cost of a block
 
@@ -58,6 +60,8 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [cost-of-a-vote](cost-of-a-vote.md): The cache lines of a vote, free lists and huge pages
 - [block-overheads](block-overheads.md): Sealing, reports and delegated fsyncs, and a test of cold caches
 - [scalar-curve](scalar-curve.md): Signatures and pairings on CPUs without AVX-512
+- [curve-in-doubles](curve-in-doubles.md): BN254 with AVX2 and FMA
+- [cpu-by-cause](cpu-by-cause.md): The validators' CPU time without AVX-512 by cause, and the periodic commit checks
 - [sandboxes](sandboxes.md): Running under gVisor and with inherited process state
 - [fsync-method](fsync-method.md): How a vote is made durable
 - [allocator](allocator.md): The allocator and the release profile
@@ -101,11 +105,13 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [write-lease](write-lease.md): One set of idempotency keys for all gateways
 - [one-decision-per-write](one-decision-per-write.md): The same answers and faults through any gateway
 - [removed-keys](removed-keys.md): Idempotency keys that outlive their records, and the age of an attempt
+- [attempt-deadline](attempt-deadline.md): One rule for when an attempt may have outlived its key or its retry's refusal
 - [read-failover](read-failover.md): How a client learns that its gateway is behind or cut off
 - [sdk-failover](sdk-failover.md): When a client changes its gateway, and how it still reads its own writes
 - [gateway-overload](gateway-overload.md): Recovering from a retry storm, and memory over long runs
 - [gateway-per-record](gateway-per-record.md): The floor under the default load, a JSON scanner, and the tail at 50,000 writes/s
 - [gateway-per-request](gateway-per-request.md): The cost of one write request
+- [outside-the-votes](outside-the-votes.md): What the gateway, the supervisor and the readers cost, by cause
 - [gateway-receipt-path](gateway-receipt-path.md): What happens between a commit and its receipt
 - [gateway-throughput](gateway-throughput.md): Peak throughput, overload and single-record requests
 - [idempotency-index](idempotency-index.md): Keeping millions of idempotency keys
