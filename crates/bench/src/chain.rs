@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt};
@@ -30,18 +30,27 @@ pub(crate) struct LogReader {
     tag: Option<Arc<str>>,
     /// The first position that is not checked.
     position: AtomicU64,
+    /// The records that `check_new_records` has read, and the time that it has taken.
+    read_totals: Mutex<(u64, Duration)>,
     /// Consecutive. They are read during the load only if the network removes history.
     heights: Mutex<Vec<HeightSummary>>,
 }
 
 impl LogReader {
     pub fn new(client: Client, load: Arc<Load>, position: u64, tag: Option<&str>) -> Self {
-        Self { client, load, tag: tag.map(Arc::from), position: position.into(), heights: Mutex::default() }
+        let (read_totals, heights) = Default::default();
+        Self { client, load, tag: tag.map(Arc::from), position: position.into(), read_totals, heights }
     }
 
-    /// Compares the further records up to the log's end with the receipts, and returns their count. Differences become
-    /// violations of the ledger.
-    pub async fn check_new_records(&self) -> Result<u64> {
+    /// In records per second, over the reads during and after the load.
+    pub fn compute_read_rate(&self) -> f64 {
+        let (record_count, duration) = *self.read_totals.lock();
+        if record_count == 0 { 0.0 } else { record_count as f64 / duration.as_secs_f64() }
+    }
+
+    /// Compares the further records up to the log's end with the receipts. Differences become violations of the ledger.
+    pub async fn check_new_records(&self) -> Result<()> {
+        let start_time = Instant::now();
         let end_position = self.client.get_status().await?.record_count;
         let start_position = self.position.fetch_max(end_position, Ordering::Relaxed);
         let check_range = |positions| {
@@ -58,7 +67,12 @@ impl LogReader {
         };
         let checks = futures::stream::iter(split_buckets(start_position..end_position)).map(check_range);
         checks.buffer_unordered(CONCURRENT_READ_COUNT).try_collect::<()>().await?;
-        Ok(end_position.saturating_sub(start_position))
+        if end_position > start_position {
+            let (record_count, duration) = &mut *self.read_totals.lock();
+            *record_count += end_position - start_position;
+            *duration += start_time.elapsed();
+        }
+        Ok(())
     }
 
     /// Reads the records and the heights from `height` on before `retain` removes them, until `is_done` is set.

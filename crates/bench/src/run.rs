@@ -120,14 +120,10 @@ async fn measure_network(
     let measurement = measurement?;
 
     print_progress("checking every receipt against the log");
-    let read_time = Instant::now();
-    let read_result = follow_result.and(log.check_new_records().await);
-    match &read_result {
-        Ok(_) => load.ledger.finish_checks(),
+    match follow_result.and(log.check_new_records().await) {
+        Ok(()) => load.ledger.finish_checks(),
         Err(error) => load.ledger.report_violation(format!("cannot read the log back: {error:#}")),
     }
-    let read_count = read_result.unwrap_or(0);
-    let read_records_per_s = read_count as f64 / read_time.elapsed().as_secs_f64();
 
     print_progress("auditing");
     let audit_time = Instant::now();
@@ -139,7 +135,7 @@ async fn measure_network(
         load.ledger.report_violation(failure);
     }
     let report = build_report(network, &log, &committee, &load, &measurement).await?;
-    Ok(BenchReport { first_record_s, read_records_per_s, audit_s, ..report })
+    Ok(BenchReport { first_record_s, audit_s, ..report })
 }
 
 /// Offers the load and waits for its draws. Only an owned network is healed, so only there must they resolve.
@@ -250,7 +246,7 @@ async fn build_report(
         violations: load.ledger.list_violations(),
         first_record_s: None,
         stop_s: None,
-        read_records_per_s: 0.0,
+        read_records_per_s: log.compute_read_rate(),
         audit_s: 0.0,
     })
 }

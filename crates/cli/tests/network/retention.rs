@@ -352,7 +352,9 @@ fn run_and_bench_cover_the_records_that_were_removed() {
     network.run_successfully(&["up", "--detach", "--scenario", scenario]);
     // It counts toward the size, so history is removed as soon as the retry window allows.
     std::fs::write(network.get_data_dir().join("logs/padding"), vec![1; RETAIN_BYTES as usize]).unwrap();
-    network.run_successfully(&["bench", "--workload", "game", "--rate", "1000", "--duration", "15s"]);
+    let report =
+        network.run_successfully(&["bench", "--workload", "game", "--rate", "1000", "--duration", "15s"]);
+    assert!(report.contains("; log read at ") && !report.contains("log read at 0 "), "{report}");
     assert!(get_first_position(&network.read_descriptor().gateway_url) > 0);
     network.run_successfully(&["down"]);
 
