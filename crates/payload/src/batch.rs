@@ -10,6 +10,7 @@ use wildgate_types::{BatchHeader, BatchNumber, Blob, Committee, Digest, Producer
 
 use crate::erasure::{build_shard_tree, encode_shards, hash_shards};
 use crate::layout::{CompressedPayload, Content, GROUP_DEPTH, encode_payload};
+use crate::scanner::scan_canonical_record;
 use crate::{LabelFilter, MAX_BATCH_CONTENT_BYTES, RecordFields, Request, RequestSpan, read_draw};
 
 /// What every position of a batch reads as if its writer's shards do not decode to its header.
@@ -276,6 +277,10 @@ impl DecodedBatch {
 fn find_draw_indexes<'a>(records: impl Iterator<Item = &'a [u8]>) -> Option<Vec<u32>> {
     let (mut draw_indexes, mut text) = (Vec::new(), Vec::new());
     for (index, record) in (0..).zip(records) {
+        if let Some(draw_round) = scan_canonical_record(record) {
+            draw_indexes.extend(draw_round.map(|_| index));
+            continue;
+        }
         let fields = RecordFields::parse_json(record).ok()?;
         text.clear();
         fields.write_text(&mut text);

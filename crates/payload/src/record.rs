@@ -17,14 +17,14 @@ use wildgate_types::{Digest, Height, Position, Round};
 
 use crate::JsonText;
 use crate::draw_text::{parse_plain_draw, write_draw};
-use crate::scanner::{decode_string, needs_escapes, scan_single_record};
+use crate::scanner::{decode_string, needs_escapes, scan_canonical_draw, scan_single_record};
 
 pub const MAX_KIND_BYTES: usize = 64;
 pub const MAX_KEY_BYTES: usize = 1_024;
 /// Common JSON parsers stop at 128 levels, and a page of records adds three.
 pub const MAX_DATA_DEPTH: usize = 100;
 /// The kind of `PLACEHOLDER_RECORD`.
-const RESERVED_KIND: &str = "wildgate.undecodable";
+pub(crate) const RESERVED_KIND: &str = "wildgate.undecodable";
 const MAX_EXCERPT_BYTES: usize = 80;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -113,7 +113,9 @@ pub fn read_draw(record: &[u8]) -> Option<DrawRequest> {
 }
 
 fn decode_draw(json: &str) -> serde_json::Result<DrawRequest> {
-    parse_plain_draw(json).map_or_else(|| serde_json::from_str(json), Ok)
+    scan_canonical_draw(json)
+        .or_else(|| parse_plain_draw(json))
+        .map_or_else(|| serde_json::from_str(json), Ok)
 }
 
 /// The validated fields of a record, borrowed from its JSON text.

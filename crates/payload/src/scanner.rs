@@ -3,10 +3,13 @@
 //!
 //! See `journal/gateway-per-record.md`.
 
+mod canonical;
+
 use std::borrow::Cow;
 
 use wildgate_types::Round;
 
+pub(crate) use self::canonical::{scan_canonical_draw, scan_canonical_record};
 use crate::record::RawFields;
 use crate::{JsonText, MAX_DATA_DEPTH};
 
@@ -97,6 +100,13 @@ impl<'a> Scanner<'a> {
 
     /// Returns the record's draw round.
     fn scan_record(&mut self, text: &mut Vec<u8>) -> Option<Option<Round>> {
+        self.peek_token()?;
+        let start = self.offset;
+        if let Some(draw_round) = self.skip_canonical_record() {
+            text.extend_from_slice(&self.json.as_bytes()[start..self.offset]);
+            return Some(draw_round);
+        }
+        self.offset = start;
         let fields = self.scan_fields()?.validate_fields().ok()?;
         fields.check_kind().ok()?;
         fields.write_text(text);
