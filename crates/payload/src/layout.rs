@@ -74,6 +74,8 @@ struct Directory {
 thread_local! {
     /// A new context would allocate and clear its hash table for every batch.
     static COMPRESSOR: RefCell<Compressor<'static>> = create_compressor().expect("the parameters are valid").into();
+    /// A new context executes CPUID, which traps in a virtual machine. An allocation failure must not read as a malformed batch.
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = Decompressor::new().expect("memory is available").into();
 }
 
 fn create_compressor() -> std::io::Result<Compressor<'static>> {
@@ -172,13 +174,13 @@ impl<'a> CompressedPayload<'a> {
     /// The records at `indexes`, up to the end of the batch, with all of its requests. It checks the whole directory,
     /// and decompresses only the frames with those records.
     pub fn decode_content(&self, indexes: Range<usize>) -> Option<Content> {
-        // An allocation failure must not read as a malformed batch.
-        let mut decompressor = Decompressor::new().expect("memory is available for a zstd context");
-        let mut append_content = |bytes: &mut Vec<u8>, (frame, range): &(&[u8], Range<usize>)| {
+        let append_content = |bytes: &mut Vec<u8>, (frame, range): &(&[u8], Range<usize>)| {
             bytes.reserve_exact(range.len());
             let mut output = Cursor::new(bytes);
             output.set_position(output.get_ref().len() as u64);
-            (decompressor.decompress_to_buffer(frame, &mut output).ok()? == range.len()).then_some(())
+            let result =
+                DECOMPRESSOR.with_borrow_mut(|context| context.decompress_to_buffer(frame, &mut output));
+            (result.ok()? == range.len()).then_some(())
         };
         let ([first_frame, text_frames @ ..], mut bytes) = (&self.frames[..], Vec::new()) else {
             return None;
