@@ -2,12 +2,16 @@
 //!
 //! The supervisor keeps its mapping after the process has died, so it gets every entry that was appended. An append
 //! makes no system call, and never waits for the supervisor: an entry that does not fit is counted instead.
+//!
+//! The ring is a sequence of chunks, and the writer stores each in the lowest free slot of the mapping. So a supervisor that
+//! keeps up reuses a few resident slots, and only a backlog takes page faults. See `journal/outside-the-votes.md`.
 
 #![allow(unsafe_code, reason = "two processes share the mapping")]
 
 use std::fs::File;
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering};
 
 use memmap2::{MmapRaw, UncheckedAdvice};
 use parking_lot::Mutex;
@@ -16,6 +20,9 @@ use rustix::process::{Resource, getrlimit};
 use crate::node_process::counter_file::create_memory_file;
 
 const MAX_SCRATCH_BYTES: usize = 256 << 10;
+const MAX_SLOT_COUNT: usize = 512;
+/// One in this many slots keeps its pages after it is read. In a gateway, they hold two drains of 20,000 records/s.
+const RESIDENT_SLOT_DIVISOR: usize = 64;
 
 fn get_page_bytes() -> usize {
     rustix::param::page_size()
@@ -25,7 +32,7 @@ fn get_page_bytes() -> usize {
 #[repr(C)]
 pub struct TraceHeader {
     write_offset: AtomicU64,
-    /// The start of the first page that the supervisor has not consumed whole.
+    /// The start of the first chunk that the supervisor has not consumed whole.
     free_offset: AtomicU64,
     /// The entries that did not fit.
     pub dropped_count: AtomicU64,
@@ -37,11 +44,15 @@ pub struct TraceHeader {
     pub has_unread_directive: AtomicBool,
     /// Of a validator.
     pub durable_vote: crate::durable_vote::DurableVote,
+    /// By a chunk's index modulo the count of slots. It is set before `write_offset` passes the chunk's start.
+    slot_indexes: [AtomicU16; MAX_SLOT_COUNT],
 }
 
 pub struct TraceBuffer {
     mapping: MmapRaw,
-    capacity: usize,
+    /// A multiple of the page size.
+    chunk_bytes: u64,
+    slot_count: usize,
 }
 
 /// The node's side.
@@ -59,8 +70,11 @@ pub struct TraceReader {
 impl TraceBuffer {
     pub fn map_file(file: &File) -> io::Result<Self> {
         let mapping = MmapRaw::map_raw(file)?;
-        let capacity = mapping.len().checked_sub(get_page_bytes()).filter(|capacity| *capacity > 0);
-        Ok(Self { capacity: capacity.ok_or(io::ErrorKind::FileTooLarge)?, mapping })
+        let page_count = (mapping.len() / get_page_bytes()).checked_sub(1).filter(|count| *count > 0);
+        let page_count = page_count.ok_or(io::ErrorKind::FileTooLarge)?;
+        let chunk_page_count = page_count.div_ceil(MAX_SLOT_COUNT);
+        let chunk_bytes = (chunk_page_count * get_page_bytes()) as u64;
+        Ok(Self { mapping, chunk_bytes, slot_count: page_count / chunk_page_count })
     }
 
     pub fn get_header(&self) -> &TraceHeader {
@@ -68,13 +82,39 @@ impl TraceBuffer {
         unsafe { &*self.mapping.as_ptr().cast() }
     }
 
-    /// The one or two parts of the mapping, as offsets and lengths, that hold `byte_count` bytes from `offset`.
-    fn locate_bytes(&self, offset: u64, byte_count: usize) -> [(usize, usize); 2] {
-        assert!(byte_count <= self.capacity, "byte_count is {byte_count}; the capacity is {}", self.capacity);
-        let (data_start, index) =
-            (self.mapping.len() - self.capacity, (offset % self.capacity as u64) as usize);
-        let first_count = byte_count.min(self.capacity - index);
-        [(data_start + index, first_count), (data_start, byte_count - first_count)]
+    fn get_table_entry(&self, chunk_index: u64) -> &AtomicU16 {
+        &self.get_header().slot_indexes[(chunk_index % self.slot_count as u64) as usize]
+    }
+
+    fn get_slot_index(&self, chunk_index: u64) -> usize {
+        // The other process writes the table, and must not be able to move an access out of the mapping.
+        usize::from(self.get_table_entry(chunk_index).load(Ordering::Relaxed)) % self.slot_count
+    }
+
+    /// In the mapping.
+    fn locate_slot(&self, slot_index: usize) -> usize {
+        get_page_bytes() + slot_index * self.chunk_bytes as usize
+    }
+
+    /// The parts of the mapping, as offsets and lengths, that hold the ring's bytes at `offsets`.
+    fn locate_bytes(&self, offsets: Range<u64>) -> impl Iterator<Item = (usize, usize)> {
+        (offsets.start / self.chunk_bytes..offsets.end.div_ceil(self.chunk_bytes)).map(move |chunk_index| {
+            let chunk_start = chunk_index * self.chunk_bytes;
+            let start = offsets.start.max(chunk_start);
+            let index = self.locate_slot(self.get_slot_index(chunk_index)) + (start - chunk_start) as usize;
+            (index, (offsets.end.min(chunk_start + self.chunk_bytes) - start) as usize)
+        })
+    }
+
+    /// Gives each of `new_chunks` the lowest slot that no chunk from `first_chunk` on has.
+    #[cold]
+    fn assign_slots(&self, first_chunk: u64, new_chunks: Range<u64>) {
+        let mut is_used = [false; MAX_SLOT_COUNT];
+        (first_chunk..new_chunks.start).for_each(|index| is_used[self.get_slot_index(index)] = true);
+        for (chunk_index, slot_index) in new_chunks.zip((0..self.slot_count).filter(|index| !is_used[*index]))
+        {
+            self.get_table_entry(chunk_index).store(slot_index as u16, Ordering::Relaxed);
+        }
     }
 
     /// The reader gets all of `bytes` or none. Only one thread may call this at a time.
@@ -82,11 +122,16 @@ impl TraceBuffer {
         let header = self.get_header();
         let offset = header.write_offset.load(Ordering::Relaxed);
         let end_offset = offset + bytes.len() as u64;
-        if end_offset > header.free_offset.load(Ordering::Acquire) + self.capacity as u64 {
+        let first_chunk = header.free_offset.load(Ordering::Acquire) / self.chunk_bytes;
+        let new_chunks = offset.div_ceil(self.chunk_bytes)..end_offset.div_ceil(self.chunk_bytes);
+        if new_chunks.end > first_chunk + self.slot_count as u64 {
             header.dropped_count.fetch_add(1, Ordering::Relaxed);
             return;
         }
-        for (index, byte_count) in self.locate_bytes(offset, bytes.len()) {
+        if !new_chunks.is_empty() {
+            self.assign_slots(first_chunk, new_chunks);
+        }
+        for (index, byte_count) in self.locate_bytes(offset..end_offset) {
             // SAFETY: the range is within the mapping, and the reader accesses only bytes before `write_offset`.
             unsafe {
                 self.mapping.as_mut_ptr().add(index).copy_from_nonoverlapping(bytes.as_ptr(), byte_count)
@@ -122,32 +167,42 @@ impl TraceReader {
         Ok((Self { buffer: TraceBuffer::map_file(&file)?, read_offset: 0 }, file))
     }
 
-    /// Appends the new bytes to `output`, and frees their pages.
+    /// Appends the new bytes to `output`, and frees their slots.
     pub fn take_bytes(&mut self, output: &mut Vec<u8>) {
         let (buffer, header) = (&self.buffer, self.buffer.get_header());
         let end_offset = header.write_offset.load(Ordering::Acquire);
         let offset = std::mem::replace(&mut self.read_offset, end_offset);
-        for (index, byte_count) in buffer.locate_bytes(offset, (end_offset - offset) as usize) {
+        let (byte_count, capacity) = (end_offset - offset, buffer.slot_count as u64 * buffer.chunk_bytes);
+        assert!(byte_count <= capacity, "byte_count is {byte_count}; the capacity is {capacity}");
+        output.reserve(byte_count as usize);
+        for (index, byte_count) in buffer.locate_bytes(offset..end_offset) {
             // SAFETY: the range is within the mapping, and the writer leaves it alone until `free_offset` has passed it.
             output.extend_from_slice(unsafe {
                 std::slice::from_raw_parts(buffer.mapping.as_ptr().add(index), byte_count)
             });
         }
-        let [start, end] = [offset, end_offset].map(|offset| offset - offset % get_page_bytes() as u64);
-        for (index, byte_count) in buffer.locate_bytes(start, (end - start) as usize) {
-            if byte_count > 0 {
+        let read_chunks = offset / buffer.chunk_bytes..end_offset / buffer.chunk_bytes;
+        for slot_index in read_chunks.clone().map(|chunk_index| buffer.get_slot_index(chunk_index)) {
+            if slot_index >= buffer.slot_count.div_ceil(RESIDENT_SLOT_DIVISOR) {
+                let (index, byte_count) = (buffer.locate_slot(slot_index), buffer.chunk_bytes as usize);
                 // SAFETY: nothing refers to these pages. If a sandbox refuses the call, they stay allocated.
                 let _ = unsafe {
                     buffer.mapping.unchecked_advise_range(UncheckedAdvice::Remove, index, byte_count)
                 };
             }
         }
-        header.free_offset.store(end, Ordering::Release);
+        header.free_offset.store(read_chunks.end * buffer.chunk_bytes, Ordering::Release);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use nix::sys::resource::{UsageWho, getrusage};
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
     use super::*;
 
     fn create_pair(page_count: usize) -> (TraceReader, TraceBuffer) {
@@ -174,6 +229,29 @@ mod tests {
         assert!(values.chunks(3).all(|entry| entry == [entry[0]; 3]) && values.is_sorted());
         let dropped_count = reader.buffer.get_header().dropped_count.load(Ordering::Relaxed);
         assert_eq!(values.len() as u64 / 3 + dropped_count, ENTRY_COUNT);
+    }
+
+    #[test]
+    fn only_a_backlog_takes_page_faults_and_its_pages_are_released() {
+        let (mut reader, file) = TraceReader::create_buffer(16 << 20).unwrap();
+        let (buffer, mut random) = (TraceBuffer::map_file(&file).unwrap(), StdRng::seed_from_u64(1));
+        let count_faults = || getrusage(UsageWho::RUSAGE_THREAD).unwrap().minor_page_faults();
+        let mut transfer_entries = |entry_count: usize| {
+            let create_entry = |_| vec![random.random::<u8>(); random.random_range(0..10_000)];
+            let (entries, mut bytes) = (Vec::from_iter((0..entry_count).map(create_entry)), Vec::new());
+            let initial_count = count_faults();
+            entries.iter().for_each(|entry| buffer.append_bytes(entry));
+            let fault_count = count_faults() - initial_count;
+            reader.take_bytes(&mut bytes);
+            assert!(bytes == entries.concat(), "entry_count is {entry_count}");
+            fault_count
+        };
+        for _ in 0..3 {
+            transfer_entries(2_500);
+            assert!(file.metadata().unwrap().blocks() * 512 < 512 << 10);
+            let fault_count: i64 = (0..200).map(|_| transfer_entries(20)).sum();
+            assert!(fault_count < 100, "fault_count is {fault_count}");
+        }
     }
 
     #[test]
