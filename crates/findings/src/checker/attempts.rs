@@ -2,12 +2,13 @@
 //! receipt. An attempt that is not saved may also be the first of a write with an equal record within 60 s, and is so
 //! if both have one `Wildgate-Operation`, kind and key.
 
-use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::slice;
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use rangemap::RangeSet;
+use smallvec::SmallVec;
 use wildgate_trace::{Fingerprint, GapCause, Node, Receipt, RecordSummary, RequestId};
 
 use super::context::Context;
@@ -82,7 +83,9 @@ impl SavedWrite<'_> {
 pub(super) struct AttemptTable {
     writes: HashMap<u64, Write>,
     /// The ids of the writes with a `deferred_attempt`, by the purpose and the operation of each bet or draw in it.
-    deferred_writes: HashMap<Fingerprint, VecDeque<u64>>,
+    deferred_writes: HashMap<Fingerprint, SmallVec<[u64; 2]>>,
+    /// By write id: its keys in `deferred_writes`. An overload defers millions of records, and an expiry must not visit all.
+    deferred_hashes: HashMap<u64, Vec<Fingerprint>>,
     /// The attempts that ended without a receipt, and may still be saved.
     unknown_attempts: HashMap<(Node, RequestId), UnknownAttempt>,
     /// Those of them that a crash has ended, by the hash of their first record, until their gateway has read its log.
@@ -196,7 +199,10 @@ impl AttemptTable {
             |record| [Some(hash_purpose(record)), exchange.hash_operation(slice::from_ref(record))];
         for hash in records.flat_map(list_hashes).flatten() {
             let ids = self.deferred_writes.entry(hash).or_default();
-            ids.extend((ids.back() != Some(&exchange.write_id)).then_some(exchange.write_id));
+            if ids.last() != Some(&exchange.write_id) {
+                ids.push(exchange.write_id);
+                self.deferred_hashes.entry(exchange.write_id).or_default().push(hash);
+            }
         }
     }
 
@@ -310,18 +316,25 @@ impl AttemptTable {
             }
             is_active || is_held.is_some()
         });
-        self.deferred_writes.retain(|_, ids| {
-            ids.retain(|id| {
-                self.writes.get(id).is_some_and(|write| write.receipt.is_none() && now_us < write.expiry_us)
-            });
-            !ids.is_empty()
-        });
+        let is_deferred = |id: &u64| {
+            self.writes.get(id).is_some_and(|write| write.receipt.is_none() && now_us < write.expiry_us)
+        };
+        let ended_writes = self.deferred_hashes.extract_if(|id, _| !is_deferred(id));
+        for hash in HashSet::from_iter(ended_writes.flat_map(|(_, hashes)| hashes)) {
+            if let Entry::Occupied(mut ids) = self.deferred_writes.entry(hash) {
+                ids.get_mut().retain(|id| is_deferred(id));
+                if ids.get().is_empty() {
+                    ids.remove();
+                }
+            }
+        }
         start_us
     }
 
     pub fn count_items(&self) -> usize {
         self.writes.len()
             + self.deferred_writes.len()
+            + self.deferred_hashes.len()
             + self.unknown_attempts.len()
             + self.known_positions.len()
     }
