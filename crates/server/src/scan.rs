@@ -12,6 +12,9 @@ use crate::scheduler::ReadSize;
 
 /// Bounds the time for which a scan holds entries back, or holds a permit of the scheduler.
 const MAX_OUTPUT_BATCH_COUNT: usize = 256;
+/// A chunk of an unfiltered stream ends with the batch that reaches this. A larger buffer would be copied as it grows, leave
+/// the processor's cache, and be faulted in again after each trim of the heap.
+const MIN_STREAM_CHUNK_BYTES: usize = 64 << 10;
 
 /// A page of draws that starts further from the end of the log is bulk work, such as for all draws of a round: it takes
 /// few bytes from each of many batches. It runs in `LogRegion::Backlog`, and caches only the batches within this distance.
@@ -106,7 +109,9 @@ impl Scan {
                 }
                 EntryKind::Draw => reader.load_batch(&slot).await?,
             };
-            if self.append_matches(&reader, editor.as_deref(), &batch, &mut output, max_bytes) {
+            if self.append_matches(&reader, editor.as_deref(), &batch, &mut output, max_bytes)
+                || (self.format.page_name.is_none() && output.bytes.len() >= MIN_STREAM_CHUNK_BYTES)
+            {
                 break;
             }
             if is_transient {

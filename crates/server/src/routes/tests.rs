@@ -4,6 +4,7 @@ use std::time::Duration;
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
 use axum::response::Response;
+use futures::StreamExt;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 use tower::ServiceExt;
@@ -109,4 +110,19 @@ async fn page_of_draws_caches_only_the_batches_near_the_end_of_the_log() {
         }
         assert_eq!(log.load_count.load(Ordering::Relaxed), expected_load_count);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stream_sends_a_backlog_in_small_chunks_of_whole_batches() {
+    let (log, _, router) = create_router();
+    let record = format!(r#"{{"kind":"bet","data":"{}"}}"#, "x".repeat(1_000));
+    (0..6).for_each(|_| log.append_batch(vec![record.clone(); 40]));
+    let body = spawn_read(&router, "/v1/records/stream?from=2").await.unwrap().into_body();
+    let mut chunks = body.into_data_stream();
+    for first_position in [2, 82, 162] {
+        let chunk = chunks.next().await.unwrap().unwrap();
+        let ids = str::from_utf8(&chunk).unwrap().lines().filter_map(|line| line.strip_prefix("id: "));
+        assert!(ids.map(|id| id.parse::<u64>().unwrap()).eq(first_position..first_position + 80));
+    }
+    assert_eq!(log.load_count.load(Ordering::Relaxed), 6);
 }
