@@ -12,6 +12,7 @@ use wildgate_control::state::ProcessState;
 use wildgate_directory::data_dir::DataDir;
 use wildgate_directory::role::Role;
 use wildgate_scenario::fault::Disk;
+use wildgate_storage::LOG_FILE_NAME;
 use wildgate_types::Peer;
 
 use crate::{State, Supervisor};
@@ -66,6 +67,8 @@ impl State {
             let is_lost = status.is_state_lost
                 || (!is_creating_log
                     && self.history.started_nodes.contains(identity)
+                    // It takes a third of the time of a listing, and runs for every validator each second.
+                    && !data_dir.get_node_dir(*identity).join(LOG_FILE_NAME).exists()
                     && matches!(data_dir.has_node_data(*identity), Ok(false)));
             let is_proven = !is_lost && status.revision == directive.revision && status.report.is_settled();
             if is_proven {
