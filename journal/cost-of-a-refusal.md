@@ -42,3 +42,16 @@ of 27 s, one run at twice the capacity reached 87%.
   a few times a second. That was not built, because the held writes would look like a saturated network to the queue limit.
 - Presumably the slowest 429s are those of the connections that clients open in the first second, as [before](load-shedding.md#what-remains).
 - A refusal of a request under 32 KiB costs what it did.
+
+## A larger share for the HTTP thread
+
+The refusals come out of the HTTP thread's share of the core, which its weight limits to about a fifth. So I expected a higher priority to pay for them. It did not.
+These are single runs of 11 s with 100 honest validators on one core of a busy EPYC, requests of 200 records, and no retries.
+
+| | Offered requests/s | Saved | Mean time to a receipt (s) |
+|---|---|---|---|
+| Unchanged | 500; 1,000; 2,500 | 412; 339; 209 | 1.4; 0.9; 1.3 |
+| The gateway and the leaders five nice levels higher | 700; 1,400; 3,500 | 439; 279; 257 | 3.5; 5.3; 5.5 |
+
+The backlog only moves behind the window. At 2,500 requests a second the unchanged validators still take half of the core, for half as many records. A refusal takes about 55 µs there, half of it in the `send`.
+Full batches are sealed over eight times a second at this capacity, so fewer blocks would need the leader to wait, or the gateway to hold full batches.
