@@ -37,7 +37,7 @@ use crate::{LifecyclePhase, Supervisor};
 
 /// `forward_to_controller` checks the majority, so the route itself does nothing.
 const MAJORITY_PATH: &str = "/v1/controller/majority";
-const MAX_MACHINE_MESSAGE_BYTES: usize = 16 << 20;
+pub(crate) const MAX_MACHINE_MESSAGE_BYTES: usize = 16 << 20;
 
 pub(crate) type SupervisorExtractor = State<Arc<Supervisor>>;
 

@@ -62,7 +62,7 @@ impl Supervisor {
 
     pub(crate) fn update_timeline(&self) {
         if let Some(sampler) = self.sampler.get() {
-            let state = self.get_network_state();
+            let state = self.summarize_network();
             sampler
                 .access_attribution(|log| log.set_active_faults(state.faults.iter().map(|record| record.id)));
             sampler.observe_state(&state);

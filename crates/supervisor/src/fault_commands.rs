@@ -54,7 +54,7 @@ pub(crate) async fn start_fault(
     supervisor.flush_timeline().await;
     // The limits must see the latest losses.
     supervisor.send_directives().map_err(create_server_problem)?;
-    let leader = supervisor.get_network_state().leader;
+    let leader = supervisor.summarize_network().leader;
     let (id, change) = supervisor
         .commit_change(|plan, mut now| {
             now.leader = leader;
@@ -119,7 +119,7 @@ pub(crate) async fn heal_network(
     let convert_error = |error| create_server_problem(anyhow!("all faults have ended, but {error:#}"));
     let unreachable_machines = supervisor.wait_until_applied(&change, true).await.map_err(convert_error)?;
     if let Some(node) =
-        supervisor.get_network_state().list_nodes().find(|node| node.process == ProcessState::Failed)
+        supervisor.summarize_network().list_nodes().find(|node| node.process == ProcessState::Failed)
     {
         let cause = node.failure.as_deref().unwrap_or_default();
         return Err(convert_error(anyhow!("{} {} did not restart: {cause}", node.role, node.index)));

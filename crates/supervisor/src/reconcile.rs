@@ -229,7 +229,7 @@ impl Supervisor {
         if may_start_faults {
             // The limits must see the latest losses.
             self.send_directives()?;
-            leader = self.get_network_state().leader;
+            leader = self.summarize_network().leader;
         }
         {
             let state = &mut *self.state.lock();

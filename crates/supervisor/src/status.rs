@@ -1,10 +1,12 @@
 //! Builds the control API's view of the network from the statuses of local and remote nodes.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use wildgate_control::state::{NetworkState, NodeState, ProcessState};
 use wildgate_directory::receipt_file::read_receipt_height;
 use wildgate_directory::role::Role;
+use wildgate_node::NodeReport;
 use wildgate_scenario::fault::{FaultRecord, FaultType};
 use wildgate_types::{Height, Peer};
 
@@ -40,20 +42,27 @@ impl Supervisor {
     pub(crate) fn list_local_statuses(&self, state: &State) -> Vec<(Peer, NodeStatus)> {
         let identities =
             self.get_settings().scenario.list_processes().filter(|identity| self.is_local(state, *identity));
-        identities.map(|identity| (identity, self.get_node_status(state, identity))).collect()
+        identities.map(|identity| (identity, self.read_local_status(state, identity))).collect()
     }
 
-    fn get_node_status(&self, state: &State, identity: Peer) -> NodeStatus {
-        let machine = self.addresses.get_machine(identity, &state.plan.lasting);
-        if !self.is_local(state, identity) {
-            return state.links.get_node_status(machine, identity);
+    fn get_node_status<'a>(&self, state: &'a State, identity: Peer) -> Cow<'a, NodeStatus> {
+        match self.addresses.get_machine(identity, &state.plan.lasting) {
+            machine if machine == self.get_settings().machine => {
+                Cow::Owned(self.read_local_status(state, identity))
+            }
+            machine => state.links.get_node_status(machine, identity),
         }
+    }
+
+    fn read_local_status(&self, state: &State, identity: Peer) -> NodeStatus {
         let Some(node) = state.nodes.get(&identity) else {
             if self.environment.data_dir.get_key_path(identity).exists() {
                 return NodeStatus::default();
             }
-            let (host, index) =
-                (&self.get_settings().placement.hosts[machine], Role::split_identity(identity).1);
+            let (host, index) = (
+                &self.get_settings().placement.hosts[self.get_settings().machine],
+                Role::split_identity(identity).1,
+            );
             let failure = format!(
                 "machine {host} has adopted it and lacks its key; run `wildgate adopt-gateway gateway-{index}.json` again"
             );
@@ -68,6 +77,7 @@ impl Supervisor {
         status
     }
 
+    /// Leaves out the counters of the node's report.
     fn describe_node(&self, state: &State, faults: &[FaultRecord], identity: Peer) -> NodeState {
         let (role, index) = Role::split_identity(identity);
         let status = self.get_node_status(state, identity);
@@ -82,10 +92,14 @@ impl Supervisor {
             url: self.addresses.get_node_url(identity, &state.plan.lasting),
             pid: status.pid,
             process: status.process,
-            failure: status.failure,
+            failure: status.failure.clone(),
             behaviors,
             past_behaviors: state.plan.lasting.list_behaviors(identity),
-            report: status.report,
+            report: NodeReport {
+                pending: status.report.pending.clone(),
+                counters: BTreeMap::new(),
+                ..status.report
+            },
         }
     }
 
@@ -97,6 +111,16 @@ impl Supervisor {
     }
 
     pub(crate) fn get_network_state(&self) -> NetworkState {
+        let (mut network, state) = (self.summarize_network(), self.state.lock());
+        for node in network.validators.iter_mut().chain(&mut network.gateways).chain(&mut network.operators) {
+            let status = self.get_node_status(&state, node.role.to_identity(node.index));
+            node.report.counters.clone_from(&status.report.counters);
+        }
+        network
+    }
+
+    /// Like `get_network_state`, without the nodes' counters, whose copies take most of its time.
+    pub(crate) fn summarize_network(&self) -> NetworkState {
         let (settings, state) = (self.get_settings(), self.state.lock());
         let faults = state.list_active_faults();
         let [validators, gateways, operators] =
@@ -163,7 +187,7 @@ impl Supervisor {
     }
 
     pub(crate) fn can_declare_ready(&self) -> bool {
-        let network = self.get_network_state();
+        let network = self.summarize_network();
         let state = self.state.lock();
         let is_overdue = state.clock.get_time_ms() > MISSING_MACHINE_TIMEOUT_MS;
 

@@ -219,7 +219,7 @@ impl Supervisor {
         }
         self.state.lock().links.poll_machines();
         self.wait_for_statuses(true).await;
-        let validators = self.get_network_state().validators;
+        let validators = self.summarize_network().validators;
         let running_count = validators.iter().filter(|node| node.process == ProcessState::Running).count();
         let change = {
             let state = &mut *self.state.lock();

@@ -3,6 +3,7 @@
 //! A link has one request in flight. It sends the next one when the proposer has advanced, when a command polls the
 //! machines, and otherwise once per heartbeat interval.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +18,9 @@ use wildgate_directory::role::Role;
 use wildgate_types::{Height, Peer};
 
 use super::campaign::{Campaign, ProposerStep};
-use super::messages::{Announcement, EXCHANGE_PATH, ExchangeRequest, ExchangeResponse, Progress};
+use super::messages::{
+    Announcement, EXCHANGE_PATH, ExchangeRequest, ExchangeResponse, Progress, RequestEncoder,
+};
 use super::{compute_heartbeat_interval, compute_silence_timeout};
 use crate::node::NodeStatus;
 use crate::replication::{Phase, Version};
@@ -54,6 +57,7 @@ pub(super) struct RemoteMachine {
 pub(crate) struct MachineLinks {
     pub(super) campaign: Option<Campaign>,
     pub(super) remotes: BTreeMap<usize, RemoteMachine>,
+    encoder: RequestEncoder,
     /// The end of the last campaign.
     pub(super) close_time: Option<Instant>,
     /// The last call of `poll_machines`.
@@ -94,6 +98,7 @@ impl MachineLinks {
         Self {
             campaign: None,
             remotes: others.map(|machine| (machine, RemoteMachine::default())).collect(),
+            encoder: RequestEncoder::default(),
             close_time: None,
             poll_time: Instant::now(),
             confirmed_height: Height(0),
@@ -186,11 +191,12 @@ impl MachineLinks {
         self.remotes.values().flat_map(|remote| remote.statuses.values())
     }
 
-    pub fn get_node_status(&self, machine: usize, identity: Peer) -> NodeStatus {
+    pub fn get_node_status(&self, machine: usize, identity: Peer) -> Cow<'_, NodeStatus> {
         let remote = self.remotes.get(&machine);
         let mut status =
-            remote.and_then(|remote| remote.statuses.get(&identity)).cloned().unwrap_or_default();
+            remote.and_then(|remote| remote.statuses.get(&identity)).map(Cow::Borrowed).unwrap_or_default();
         if remote.is_some_and(|remote| !remote.is_reachable) {
+            let status = status.to_mut();
             (status.process, status.pid, status.report.is_ready) = (ProcessState::Unreachable, None, false);
         }
         status
@@ -284,7 +290,7 @@ impl Supervisor {
         let settings = self.get_settings();
         let client = create_persistent_client(&self.instance_id)?;
         self.state.lock().links.remotes.entry(machine).or_default().client = Some(client.clone());
-        let url = self.addresses.get_control_url(machine) + EXCHANGE_PATH;
+        let url = reqwest::Url::parse(&(self.addresses.get_control_url(machine) + EXCHANGE_PATH))?;
         // The machines' heartbeats are spread over the interval.
         let interval = compute_heartbeat_interval(settings);
         let offset = interval * (machine as u32 + 1) / settings.placement.hosts.len() as u32;
@@ -298,7 +304,8 @@ impl Supervisor {
                 continue;
             };
             is_heartbeat_due = false;
-            let request = client.post(&url).bearer_auth(&settings.control_token).json(&request);
+            let body = self.state.lock().links.encoder.encode_request(&request)?;
+            let request = client.post(url.clone()).bearer_auth(&settings.control_token).body(body);
             let exchange =
                 async { request.timeout(EXCHANGE_TIMEOUT).send().await?.error_for_status()?.json().await };
             let wait_for_close = async {

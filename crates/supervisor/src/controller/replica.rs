@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use axum::Json;
+use axum::body::Bytes;
+use axum::http::StatusCode;
 use tokio::time::Instant;
+use wildgate_api::Problem;
 use wildgate_control::history::MachineHistory;
 use wildgate_control::settings::Settings;
 use wildgate_directory::data_dir::DataDir;
@@ -14,10 +17,10 @@ use wildgate_plan::{FaultPlan, PersistentFaultState};
 use wildgate_scenario::fault::Disk;
 use wildgate_types::Peer;
 
-use super::messages::{ExchangeRequest, ExchangeResponse, Progress, Vote};
+use super::messages::{ExchangeRequest, ExchangeResponse, Progress, Vote, decode_request};
 use super::replica_file::ReplicaFile;
 use super::{compute_heartbeat_interval, compute_silence_timeout};
-use crate::control::SupervisorExtractor;
+use crate::control::{SupervisorExtractor, create_problem};
 use crate::limits::get_validator_index;
 use crate::node::NodeStatus;
 use crate::replication::{Acceptor, Proposal, Request, Response, Version};
@@ -298,7 +301,8 @@ impl Supervisor {
 
 pub(super) async fn answer_exchange(
     supervisor: SupervisorExtractor,
-    Json(request): Json<ExchangeRequest>,
-) -> Json<ExchangeResponse> {
-    Json(supervisor.0.handle_exchange(request).await)
+    body: Bytes,
+) -> Result<Json<ExchangeResponse>, Problem> {
+    let request = decode_request(&body).map_err(|error| create_problem(StatusCode::BAD_REQUEST, &error))?;
+    Ok(Json(supervisor.0.handle_exchange(request).await))
 }

@@ -17,6 +17,8 @@ mod membership;
 mod proposer;
 mod weights;
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 pub use self::acceptor::Acceptor;
@@ -47,6 +49,7 @@ pub struct Proposal<V> {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(bound = "")]
 pub enum Request<V> {
     /// Changes nothing, so that a machine without a majority does not depose a controller when it returns.
     Probe {
@@ -56,10 +59,12 @@ pub enum Request<V> {
         epoch: Epoch,
         known_version: Version,
     },
-    /// `proposal` is `None` if the machine already has the latest one.
+    /// `proposal` is `None` if the machine already has the latest one. It is the same for all machines, so it is encoded
+    /// separately.
     Accept {
         epoch: Epoch,
-        proposal: Option<Box<Proposal<V>>>,
+        #[serde(skip)]
+        proposal: Option<Arc<Proposal<V>>>,
         committed_version: Version,
     },
 }

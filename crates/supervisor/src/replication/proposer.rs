@@ -1,5 +1,7 @@
 //! One attempt of a machine to become the controller, and its work as the controller.
 
+use std::sync::Arc;
+
 use wildgate_control::history::Incarnation;
 
 use super::{Epoch, Membership, Proposal, Request, Response, Version, VoteWeights, VoterId};
@@ -30,7 +32,7 @@ pub struct Proposer<V> {
     /// In `Phase::Probing`, its number is the highest that a machine has promised.
     epoch: Epoch,
     /// The highest proposal in the responses, and then this proposer's last one.
-    latest: Box<Proposal<V>>,
+    latest: Arc<Proposal<V>>,
     committed_version: Version,
     /// By machine index.
     machines: Vec<MachineProgress>,
@@ -45,7 +47,7 @@ impl<V: Clone> Proposer<V> {
             weights,
             phase: Phase::Probing,
             epoch: Epoch { number: known_epoch.number, proposer_id },
-            latest: Box::new(Proposal {
+            latest: Arc::new(Proposal {
                 version: Version::default(),
                 membership: Membership::new(machine_count),
                 value: None,
@@ -112,7 +114,7 @@ impl<V: Clone> Proposer<V> {
         if let Some(proposal) = proposal.filter(|proposal| proposal.version > self.latest.version)
             && self.phase != Phase::Leading
         {
-            self.latest = proposal;
+            self.latest = proposal.into();
         }
         self.machines[machine] = MachineProgress { voter: Some(voter), accepted_version, has_failed: false };
         self.advance_phase();
@@ -226,7 +228,7 @@ impl<V: Clone> Proposer<V> {
         self.list_answering_machines().for_each(|(machine, voter)| membership.admit_machine(machine, voter));
         let version = Version { epoch: self.epoch, revision: self.latest.version.revision + 1 };
         let value = value.or_else(|| self.latest.value.clone());
-        *self.latest = Proposal { version, membership, value };
+        self.latest = Arc::new(Proposal { version, membership, value });
         version
     }
 }
