@@ -47,6 +47,8 @@ pub(crate) struct AttackContext<'a> {
     pub behavior: Behavior,
     pub now: Duration,
     pub block_interval: Duration,
+    /// Zero without relays.
+    pub relay_delay: Duration,
     pub replica: &'a Replica,
     pub hostility: &'a Hostility,
     pub signer: &'a dyn ShareSigner,

@@ -8,6 +8,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use wildgate_consensus::{Envelope, Input, Now, Output, Replica, ReplicaConfig, Restored};
+use wildgate_relay::compute_view_start_delay;
 use wildgate_types::{
     Behavior, Blob, BlsSignature, Digest, Height, History, Hostility, Message, RelayMessage, Shard,
     ShareSigner,
@@ -46,6 +47,7 @@ pub struct Participant {
     now: Now,
     signer: Arc<dyn ShareSigner>,
     block_interval: Duration,
+    relay_delay: Duration,
     hostility: Hostility,
     /// Inputs pass the stages in ascending order and messages in descending order, so the first
     /// behavior, `silent`, is next to the network.
@@ -71,6 +73,8 @@ impl Participant {
             signer,
             now,
             block_interval: config.tuning.block_interval,
+            relay_delay: compute_view_start_delay(config.tuning.block_interval)
+                * u32::from(config.tuning.has_relays),
             hostility: Hostility::default(),
             stages: BTreeMap::new(),
             counters: BehaviorCounters::default(),
@@ -224,6 +228,7 @@ impl Participant {
             behavior,
             now: self.now.elapsed,
             block_interval: self.block_interval,
+            relay_delay: self.relay_delay,
             replica: &self.replica,
             hostility: &self.hostility,
             signer: self.signer.as_ref(),

@@ -93,7 +93,8 @@ impl ProducerDeadline {
             self.congestion_margin =
                 self.congestion.compute_margin(get_min_base_timeout(context), self.get_base_timeout(context));
             let round_timeout = self.congestion.compute_round_timeout(get_min_base_timeout(context));
-            let mut deadline = CommitDeadline::new(view, context.now + self.congestion_margin, round_timeout);
+            let mut deadline = CommitDeadline::new(view, context.now + self.congestion_margin, round_timeout)
+                .with_relay_delay(context.relay_delay);
             deadline.set_round_trip(self.round_trip);
             self.view_deadline = Some((view, deadline));
         }

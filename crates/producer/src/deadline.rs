@@ -29,6 +29,11 @@ const INITIAL_SLACK: f64 = 0.7;
 /// The share of the time by which a commit is early that becomes slack.
 const SLACK_GAIN: f64 = 0.25;
 const MAX_SLACK: f64 = 3.0;
+/// In relay delays: the slack that a view's first commits add. A new leader's handshakes and retries fill a small machine's
+/// core for about five blocks, which no probe measures, and its successor would have the same work and a backlog.
+const RELAY_SLACK_FACTOR: u32 = 2;
+/// Each of this many commits adds an equal part. Even a leader that censors commits its predecessor's batches.
+const RELAY_SLACK_COMMIT_COUNT: u32 = 3;
 
 /// What the deadline needs to know of an uncommitted batch.
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +50,8 @@ pub struct CommitDeadline {
     view_start_time: Duration,
     round_timeout: RoundTimeout,
     follows_failed_view: bool,
+    relay_delay: Duration,
+    commit_count: u32,
     first_certificate_time: Option<Duration>,
     /// `None` before the view's first commit. It does not grow with the base timeout, which a coalition can raise.
     slack: Option<Duration>,
@@ -60,11 +67,19 @@ impl CommitDeadline {
             view_start_time,
             round_timeout,
             follows_failed_view: view.attempt > 0,
+            relay_delay: Duration::ZERO,
+            commit_count: 0,
             first_certificate_time: None,
             slack: None,
             last_commit_time: view_start_time,
             start_timeout: Duration::ZERO,
         }
+    }
+
+    /// Allows for relays, whose retries can delay a block by `relay_delay`. Call at the view's start.
+    pub fn with_relay_delay(mut self, relay_delay: Duration) -> Self {
+        self.restart_view(self.view_start_time + relay_delay);
+        Self { relay_delay, ..self }
     }
 
     pub fn set_round_trip(&mut self, round_trip: Duration) {
@@ -122,13 +137,16 @@ impl CommitDeadline {
 
     fn add_timeouts(&self, batch: PendingBatch, base_timeout: Duration, round_timeout: Duration) -> Duration {
         let transfer_factor = batch.backlog_bytes.saturating_sub(FREE_BYTES) as f64 / BYTES_PER_TIMEOUT;
+        // With relays, each of the first two blocks after a failed view has `relay_delay`, which also covers a backlog.
+        let recovery_delay = self.relay_delay * u32::from(self.follows_failed_view);
+        let backlog_delay = recovery_delay * u32::from(!self.has_commit());
         let step_time = match self.first_certificate_time {
-            Some(time) => time + base_timeout.mul_f64(FIRST_COMMIT_FACTOR),
+            Some(time) => time + base_timeout.mul_f64(FIRST_COMMIT_FACTOR) + recovery_delay,
             None => self.view_start_time + round_timeout.mul_f64(FIRST_CERTIFICATE_FACTOR),
         };
         let pacing_factor = if self.has_commit() { PACING_FACTOR } else { FIRST_PACING_FACTOR };
         step_time.max(batch.start_time + base_timeout.mul_f64(pacing_factor) + round_timeout)
-            + round_timeout.mul_f64(transfer_factor)
+            + round_timeout.mul_f64(transfer_factor).saturating_sub(backlog_delay)
     }
 
     /// When the leader loses its view unless `batch` is committed.
@@ -155,10 +173,67 @@ impl CommitDeadline {
         let due_time = self.compute_due_time(oldest, base_timeout);
         let earned = due_time.saturating_sub(now).mul_f64(SLACK_GAIN);
         let spent = now.saturating_sub(due_time.max(self.last_commit_time));
-        let slack = self
+        let mut slack = self
             .slack
             .map_or(base_timeout.mul_f64(INITIAL_SLACK), |slack| (slack + earned).saturating_sub(spent));
+        if self.commit_count < RELAY_SLACK_COMMIT_COUNT {
+            self.commit_count += 1;
+            slack += self.relay_delay * RELAY_SLACK_FACTOR / RELAY_SLACK_COMMIT_COUNT;
+        }
         self.slack = Some(slack.min(local_timeout.mul_f64(MAX_SLACK)));
         self.last_commit_time = now;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wildgate_types::Epoch;
+
+    use super::*;
+
+    const INTERVAL: Duration = Duration::from_millis(150);
+
+    /// The deadlines of a view that starts at 0: before its certificate, after that, and after each of four commits.
+    fn list_deadlines_ms(attempt: u32, relay_delay: Duration, backlog_bytes: usize) -> Vec<u128> {
+        let (view, round_timeout) =
+            (View::new(Epoch(1), attempt), RoundTimeout::new(INTERVAL, Duration::ZERO));
+        let mut deadline =
+            CommitDeadline::new(view, Duration::ZERO, round_timeout).with_relay_delay(relay_delay);
+        let mut batch = PendingBatch { start_time: Duration::ZERO, backlog_bytes };
+        let mut times = vec![deadline.compute_deadline(batch, INTERVAL)];
+        deadline.record_certificate(2 * INTERVAL);
+        for commit_index in 0..4 {
+            times.push(deadline.compute_deadline(batch, INTERVAL));
+            // A commit at its due time neither earns nor spends slack.
+            let now = deadline.compute_due_time(batch, INTERVAL).min((3 + 3 * commit_index) * INTERVAL);
+            deadline.record_commit(now, batch, INTERVAL, INTERVAL);
+            batch = PendingBatch {
+                start_time: (4 + 3 * commit_index) * INTERVAL - INTERVAL / 2,
+                backlog_bytes: 0,
+            };
+        }
+        times.push(deadline.compute_deadline(batch, INTERVAL));
+        times.iter().map(Duration::as_millis).collect()
+    }
+
+    fn list_relay_gains_ms(attempt: u32, backlog_bytes: usize) -> Vec<u128> {
+        let [direct, relayed] =
+            [Duration::ZERO, INTERVAL].map(|delay| list_deadlines_ms(attempt, delay, backlog_bytes));
+        relayed.iter().zip(direct).map(|(relayed, direct)| relayed - direct).collect()
+    }
+
+    #[test]
+    fn relays_add_slack_with_each_of_the_first_three_commits() {
+        assert_eq!(list_relay_gains_ms(0, 0), [15, 0, 100, 200, 300, 300]);
+    }
+
+    #[test]
+    fn the_relay_delay_after_a_failed_view_covers_the_first_mebibyte_of_a_backlog() {
+        assert_eq!(list_relay_gains_ms(1, 0)[..2], [30, 150]);
+        let get_first_deadlines = |backlog_bytes| list_deadlines_ms(1, INTERVAL, backlog_bytes)[..2].to_vec();
+        assert_eq!(
+            [0, FREE_BYTES + (1 << 20), FREE_BYTES + (2 << 20)].map(get_first_deadlines),
+            [[330, 600], [330, 600], [480, 750]]
+        );
     }
 }

@@ -313,10 +313,10 @@ impl LeaderMonitor {
             view,
             (now + congestion_margin).max(delivery_time + self.compute_slow_start_time())
                 + self.spacing
-                + self.view_start_delay
                 + self.compute_handshake_delay(),
             self.congestion.compute_round_timeout(self.base_timeout.get_minimum()),
-        );
+        )
+        .with_relay_delay(self.view_start_delay);
         deadline.set_round_trip(self.round_trip);
         let timeouts = ShareCollector::new(TimeoutCertificate::hash_message(&self.committee, view));
         self.transfer.start_view(now);

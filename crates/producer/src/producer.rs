@@ -295,7 +295,7 @@ impl<Reply> Producer<Reply> {
         self.monitor.set_round_trip(round_trip);
     }
 
-    /// Starts each later view's deadlines `delay` after its start, for work of a new leader that probes do not measure.
+    /// For work of a new leader that probes do not measure; see `CommitDeadline::with_relay_delay`.
     pub fn set_view_start_delay(&mut self, delay: Duration) {
         self.monitor.view_start_delay = delay;
     }

@@ -53,6 +53,11 @@ fn may_use_relays(leaders: [Option<ValidatorIndex>; 2], origin: Peer) -> bool {
     }
 }
 
+/// What a leader's first blocks may lose to the retries that find it working relays. A producer allows for it.
+pub fn compute_view_start_delay(block_interval: Duration) -> Duration {
+    block_interval.mul_f64(RETRY_COUNT * MIN_RETRY_FACTOR)
+}
+
 impl RelayLayer {
     pub fn new(RelayConfig { committee, identity, block_interval, secrets, seed }: RelayConfig) -> Self {
         let mut generator = ChaCha8Rng::from_seed(seed);
@@ -90,9 +95,9 @@ impl RelayLayer {
         self.origin.round_trip = round_trip;
     }
 
-    /// What a leader's first blocks may lose to the retries that find it working relays. A producer allows for it.
+    /// See [`compute_view_start_delay`].
     pub fn get_view_start_delay(&self) -> Duration {
-        self.origin.block_interval.mul_f64(RETRY_COUNT * MIN_RETRY_FACTOR)
+        compute_view_start_delay(self.origin.block_interval)
     }
 
     /// Derives the secrets that this node's first broadcast would otherwise wait for.

@@ -11,5 +11,5 @@ mod routes;
 mod topic;
 
 pub use cipher::{SecretSource, create_secret_source};
-pub use layer::{RelayConfig, RelayLayer};
+pub use layer::{RelayConfig, RelayLayer, compute_view_start_delay};
 pub use topic::{FIRST_DIRECT_ATTEMPT, Topic};
