@@ -15,6 +15,7 @@ use crate::cipher::{Cipher, SecretSource};
 use crate::forwarder::{Bundle, Forwarder};
 use crate::member::{EntryOutcome, Member, RoutedReply};
 use crate::origin::Origin;
+use crate::reordering::ReorderBuffer;
 use crate::routes::get_home_group;
 use crate::topic::Topic;
 
@@ -39,6 +40,7 @@ pub struct RelayLayer {
     origin: Origin,
     forwarder: Forwarder,
     member: Member,
+    reorder_buffer: ReorderBuffer,
     /// They wait until the state machine has handled this node's entries, which may start their origin's view.
     held_bundles: Vec<Bundle>,
     output: Vec<Envelope>,
@@ -66,6 +68,7 @@ impl RelayLayer {
             origin: Origin::new(committee.clone(), identity, block_interval, generator),
             forwarder: Forwarder::new(block_interval),
             member: Member::new(block_interval),
+            reorder_buffer: ReorderBuffer::new(compute_view_start_delay(block_interval)),
             committee,
             identity,
             leaders: [None; 2],
@@ -105,10 +108,10 @@ impl RelayLayer {
         self.committee.list_validators().for_each(|index| _ = self.cipher.load_secret(index.into()));
     }
 
-    /// For a validator that leads or is about to. Draws its relays, preferably among `signers`, unless it has some.
+    /// For a validator that leads or is about to. Draws its relays and their spares, preferably among `signers`, unless it has some.
     pub fn prepare_own_view(&mut self, signers: &SignerSet) -> Vec<ValidatorIndex> {
         self.load_secrets();
-        self.origin.load_routes(Some(signers)).list_relays().to_vec()
+        self.origin.load_routes(Some(signers)).list_relays()
     }
 
     /// For a validator that does not lead soon. Its next view then has a new draw.
@@ -130,7 +133,7 @@ impl RelayLayer {
     pub fn handle_message(&mut self, now: Duration, sender: Peer, message: Message) -> Vec<(Peer, Message)> {
         let Message::Relay(message) = message else {
             self.member.record_direct_message(sender, &message);
-            return vec![(sender, message)];
+            return self.reorder_buffer.deliver_message(sender, message);
         };
         match (self.identity, sender, message) {
             (_, Peer::Validator(relay), RelayMessage::ReplyList { id, replies }) => {
@@ -185,7 +188,11 @@ impl RelayLayer {
                 if matches!(*message, Message::BacklogNotice { .. }) {
                     self.route_reply(now, Envelope { recipients: vec![origin], message: (*message).clone() });
                 }
-                return vec![(origin, *message)];
+                // A relay's own entry may start the view in which it has to forward.
+                if self.identity == relay.into() {
+                    return self.reorder_buffer.deliver_message(origin, *message);
+                }
+                return self.reorder_buffer.order_message(now, origin, *message);
             }
             EntryOutcome::Answered(reply) => self.send_reply(now, relay, (origin, id), reply),
             EntryOutcome::Dropped => {}
@@ -248,13 +255,20 @@ impl RelayLayer {
             .get_next_deadline()
             .into_iter()
             .chain(self.forwarder.get_next_deadline())
+            .chain(self.reorder_buffer.get_next_deadline())
             .fold(Duration::MAX, Duration::min)
     }
 
-    /// `lacks_quorum` tells whether the state machine still waits for replies to a broadcast of this node.
-    pub fn handle_timer(&mut self, now: Duration, lacks_quorum: impl Fn(Topic) -> bool) {
+    /// `lacks_quorum` tells whether the state machine still waits for replies to a broadcast of this node. Returns
+    /// proposals for the state machine, as [`Self::handle_message`] does.
+    pub fn handle_timer(
+        &mut self,
+        now: Duration,
+        lacks_quorum: impl Fn(Topic) -> bool,
+    ) -> Vec<(Peer, Message)> {
         self.forwarder.send_due_lists(now, &mut self.output);
         self.origin.retry_broadcasts(now, lacks_quorum, &mut self.output);
+        self.reorder_buffer.take_expired_proposals(now)
     }
 
     /// The messages to send. Call it once the state machine has handled the result of [`Self::handle_message`].

@@ -7,6 +7,7 @@ mod layer;
 mod limits;
 mod member;
 mod origin;
+mod reordering;
 mod routes;
 mod topic;
 

@@ -22,6 +22,8 @@ const RETRY_MISS_PERIOD: u32 = 16;
 pub(crate) struct Routes {
     /// By group.
     relays: Vec<ValidatorIndex>,
+    /// By group: another validator of that home group, which replaces the first relay. It needs no handshake.
+    spares: Vec<Option<ValidatorIndex>>,
     /// By member.
     groups: BTreeMap<ValidatorIndex, usize>,
     /// The validators that replace relays.
@@ -54,18 +56,20 @@ impl Routes {
         let is_signer = |member: &ValidatorIndex| signers.is_some_and(|signers| signers.contains(*member));
         members.shuffle(generator);
         members.sort_by_key(|member| !is_signer(member));
-        let find_relay = |group| {
-            *members.iter().find(|member| groups[member] == group).expect("a group has two validators")
+        let draw_pair = |group| {
+            let mut drawn = members.iter().copied().filter(|member| groups[member] == group);
+            (drawn.next().expect("a group has two validators"), drawn.next())
         };
-        let relays = (0..count_groups(committee)).map(find_relay).collect();
+        let (relays, spares) = (0..count_groups(committee)).map(draw_pair).unzip();
         if members.iter().any(is_signer) {
             members.retain(is_signer);
         }
-        Self { relays, groups, candidates: members, miss_counts: BTreeMap::new() }
+        Self { relays, spares, groups, candidates: members, miss_counts: BTreeMap::new() }
     }
 
-    pub fn list_relays(&self) -> &[ValidatorIndex] {
-        &self.relays
+    /// With the spares.
+    pub fn list_relays(&self) -> Vec<ValidatorIndex> {
+        self.relays.iter().chain(self.spares.iter().flatten()).copied().collect()
     }
 
     pub fn get_relay(&self, member: ValidatorIndex) -> ValidatorIndex {
@@ -84,12 +88,23 @@ impl Routes {
     }
 
     /// Moves `members` to random groups, the empty ones first, and replaces the relay of each group that is empty without
-    /// them. A validator among `members` becomes a relay only if all candidates are.
+    /// them. A validator among `members` becomes a relay only if all candidates are. But a group that is empty for the
+    /// first time keeps its members, and gets its spare.
     pub fn move_members(&mut self, members: &BTreeSet<ValidatorIndex>, generator: &mut impl Rng) {
         let group_size = self.groups.len() / self.relays.len() + 1;
         let mut sizes = vec![0; self.relays.len()];
         for (member, &group) in &self.groups {
             sizes[group] += usize::from(!members.contains(member));
+        }
+        let mut members = members.clone();
+        for (group, size) in sizes.iter_mut().enumerate() {
+            if let Some(spare) =
+                self.spares[group].take_if(|_| *size == 0).filter(|spare| !self.relays.contains(spare))
+            {
+                let staying_members =
+                    members.extract_if(.., |member| self.groups.get(member) == Some(&group));
+                (self.relays[group], *size) = (spare, staying_members.count());
+            }
         }
         let mut order: Vec<_> = (0..self.relays.len()).collect();
         order.shuffle(generator);

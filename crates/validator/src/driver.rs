@@ -198,7 +198,7 @@ impl Driver {
         if now >= self.participant.get_next_deadline() {
             self.handle_input(Input::Timer)?;
         }
-        self.handle_relay_timer(now);
+        self.handle_relay_timer(now)?;
         // No vote waits for the rest.
         self.finish_group_commit()?;
         self.update_forecast();

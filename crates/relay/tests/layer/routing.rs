@@ -107,6 +107,68 @@ fn members_that_move_get_all_open_blocks_in_order() {
     }
 }
 
+#[test]
+fn members_of_a_stopped_relay_get_a_prepared_spare_from_their_home_group() {
+    for seed in 0..8 {
+        let mut network = Network::new(100, seed);
+        let signers = SignerSet::new(100, (0..100).map(ValidatorIndex));
+        let prepared = network.layers.get_mut(&LEADER).unwrap().prepare_own_view(&signers);
+        set_hostile_relays(&mut network, prepared[..3].iter().map(|&relay| relay.into()).collect());
+        network.propose_block(LEADER, build_rank(1));
+        network.finish_round();
+        assert_eq!(network.list_repliers(LEADER).len(), 96, "seed {seed}");
+        for (sender, recipient, _) in network.list_transfers("entry") {
+            let relay = *prepared.iter().find(|&&relay| sender == relay.into()).unwrap();
+            assert!(network.layers[&sender].list_home_group(relay).any(|member| recipient == member.into()));
+        }
+    }
+}
+
+#[test]
+fn a_proposal_that_overtakes_its_parent_waits_for_it_for_one_interval() {
+    let mut network = Network::new(16, 1);
+    network.filter = Box::new(|transfer| !matches!(transfer.2, Message::Relay(RelayMessage::Entry { .. })));
+    let entries = [1, 2, 3, 4, 5, 6].map(|step| {
+        let mut envelopes =
+            Vec::from_iter((1..16).map(|index| build_proposal(build_rank(step), get_peer(index))));
+        for envelope in &mut envelopes {
+            let Message::Proposal(proposal) = &mut envelope.message else { unreachable!() };
+            proposal.block.parent_certificate.vote.rank = build_rank(step - 1);
+        }
+        network.start_round(LEADER, envelopes);
+        network.list_transfers("entry")[0].clone()
+    });
+    let list_steps = |deliveries: Vec<(Peer, Message)>| {
+        Vec::from_iter(deliveries.into_iter().map(|(_, message)| match message {
+            Message::Proposal(proposal) => proposal.block.rank.step,
+            _ => unreachable!(),
+        }))
+    };
+    let (now, layer) = (network.now, network.layers.get_mut(&entries[0].1).unwrap());
+    let steps = [3, 2, 1, 6, 5].map(|step| {
+        let (relay, _, entry) = entries[step - 1].clone();
+        list_steps(layer.handle_message(now, relay, entry))
+    });
+    assert_eq!(steps, [&[][..], &[], &[1, 2, 3], &[], &[]]);
+    assert_eq!(layer.get_next_deadline(), now + INTERVAL);
+    assert_eq!(list_steps(layer.handle_timer(now + INTERVAL, |_| false)), [5, 6]);
+    assert_eq!(layer.get_next_deadline(), std::time::Duration::MAX);
+}
+
+#[test]
+fn replies_within_an_eighth_of_the_interval_share_one_list() {
+    let mut network = Network::new(100, 1);
+    network.filter = Box::new(|transfer| !matches!(transfer.2, Message::Relay(RelayMessage::Reply { .. })));
+    network.propose_block(LEADER, build_rank(1));
+    network.now += INTERVAL / 9;
+    for peer in network.list_members(LEADER) {
+        network.layers.get_mut(&peer).unwrap().handle_timer(network.now, |_| false);
+        network.send_envelopes(peer, Vec::new());
+    }
+    network.list_transfers("reply").into_iter().for_each(|reply| network.inject_transfer(reply));
+    assert_eq!((network.list_transfers("reply_list").len(), network.list_repliers(LEADER).len()), (10, 99));
+}
+
 /// The invariant of the retries: whichever `f` validators are hostile, the origin gets every honest reply exactly once.
 #[test]
 fn every_honest_reply_arrives_once_and_direct_attempts_soon_end_with_a_third_hostile() {

@@ -41,10 +41,10 @@ impl Cluster {
     pub(super) fn receive_through_relays(&mut self, endpoint: ProcessIndex, work: Work) -> Vec<Work> {
         let (now, layer) =
             (self.network.now, self.relay_layers.get_mut(&endpoint).expect("the process has relays"));
+        let create_work = |(sender, message)| Work::Input(Input::Message(sender, message));
         match work {
             Work::Input(Input::Message(sender, message)) => {
-                let deliveries = layer.handle_message(now, sender, message).into_iter();
-                deliveries.map(|(sender, message)| Work::Input(Input::Message(sender, message))).collect()
+                layer.handle_message(now, sender, message).into_iter().map(create_work).collect()
             }
             Work::Input(Input::Timer) if layer.get_next_deadline() <= now => {
                 let participant =
@@ -52,14 +52,14 @@ impl Cluster {
                 let producer = endpoint
                     .checked_sub(self.validators.len())
                     .and_then(|index| self.producers[index].running.as_ref());
-                layer.handle_timer(now, |topic| match topic {
+                let deliveries = layer.handle_timer(now, |topic| match topic {
                     Topic::Proposal(rank) => {
                         participant.is_some_and(|replica| replica.get_open_rank() == Some(rank))
                     }
                     Topic::Probe(id) => producer.is_some_and(|running| running.producer.is_probe_open(id)),
                     _ => false,
                 });
-                vec![work]
+                deliveries.into_iter().map(create_work).chain([work]).collect()
             }
             work => vec![work],
         }

@@ -32,7 +32,12 @@ impl Driver {
     pub(super) fn receive_through_relays(&mut self, sender: Peer, message: Message) -> anyhow::Result<()> {
         let Some(layer) = &mut self.relay_layer else { return Ok(()) };
         let now = self.start_time.elapsed();
-        for (sender, message) in layer.handle_message(now, sender, message) {
+        let deliveries = layer.handle_message(now, sender, message);
+        self.handle_deliveries(now, deliveries)
+    }
+
+    fn handle_deliveries(&mut self, now: Duration, deliveries: Vec<(Peer, Message)>) -> anyhow::Result<()> {
+        for (sender, message) in deliveries {
             if matches!(message, Message::Proposal(_)) {
                 self.proposal_time.get_or_insert(now);
             }
@@ -77,11 +82,12 @@ impl Driver {
     }
 
     /// `now` is the start of the pass, so no reply that has arrived by then counts as missing.
-    pub(super) fn handle_relay_timer(&mut self, now: Duration) {
-        if let Some(layer) = self.relay_layer.as_mut().filter(|layer| layer.get_next_deadline() <= now) {
-            let open_topic = self.participant.get_open_rank().map(Topic::Proposal);
-            layer.handle_timer(now, |topic| Some(topic) == open_topic);
-            self.send_through_relays(Vec::new());
-        }
+    pub(super) fn handle_relay_timer(&mut self, now: Duration) -> anyhow::Result<()> {
+        let Some(layer) = self.relay_layer.as_mut().filter(|layer| layer.get_next_deadline() <= now) else {
+            return Ok(());
+        };
+        let open_topic = self.participant.get_open_rank().map(Topic::Proposal);
+        let deliveries = layer.handle_timer(now, |topic| Some(topic) == open_topic);
+        self.handle_deliveries(now, deliveries)
     }
 }
