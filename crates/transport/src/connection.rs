@@ -11,7 +11,7 @@ use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
-use wildgate_types::Message;
+use wildgate_types::{Message, Peer};
 
 use crate::backlog::Backlog;
 use crate::endpoint::Endpoint;
@@ -36,6 +36,13 @@ const KEEPALIVE_SPREAD: std::ops::Range<f64> = 1.0..4.0;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const HANDSHAKE_KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(2);
 
+/// A producer's does not grow with the network. With relays most of its connections are idle until a change of leader needs
+/// them, and a tunnel or a neighbor cache delays the first packet after a long pause.
+fn draw_keepalive_idle_time(identity: Peer, validator_count: usize) -> Duration {
+    let factor = if matches!(identity, Peer::Producer(_)) { 1 } else { validator_count.div_ceil(100) };
+    KEEPALIVE_IDLE_TIME.mul_f64(factor as f64 * rand::random_range(KEEPALIVE_SPREAD))
+}
+
 /// The options only shorten delays, so a connection works without those that a sandbox refuses.
 pub(crate) fn configure_socket(endpoint: &Endpoint, stream: &TcpStream) {
     let _ = stream.set_nodelay(true);
@@ -46,12 +53,11 @@ pub(crate) fn configure_socket(endpoint: &Endpoint, stream: &TcpStream) {
     if stream.peer_addr().is_ok_and(|address| !address.ip().to_canonical().is_loopback()) {
         #[cfg(target_os = "linux")]
         let _ = socket.set_tcp_notsent_lowat(match endpoint.credentials.identity {
-            wildgate_types::Peer::Producer(_) => MAX_UNSENT_PRODUCER_BYTES,
+            Peer::Producer(_) => MAX_UNSENT_PRODUCER_BYTES,
             _ => MAX_UNSENT_BYTES,
         });
         let validator_count = endpoint.credentials.committee.get_validator_count();
-        let idle_time = KEEPALIVE_IDLE_TIME
-            .mul_f64(validator_count.div_ceil(100) as f64 * rand::random_range(KEEPALIVE_SPREAD));
+        let idle_time = draw_keepalive_idle_time(endpoint.credentials.identity, validator_count);
         let _ = socket
             .set_tcp_keepalive(&TcpKeepalive::new().with_time(idle_time).with_interval(KEEPALIVE_INTERVAL));
     }
@@ -167,5 +173,21 @@ impl Reader {
             }
             Err(error) => Err(io::Error::from(error).into()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wildgate_types::{ProducerId, ValidatorIndex};
+
+    use super::*;
+
+    #[test]
+    fn only_a_producer_of_1000_validators_probes_within_20_seconds() {
+        let is_prompt = |identity| draw_keepalive_idle_time(identity, 1_000) < Duration::from_secs(20);
+        assert_eq!(
+            [Peer::Producer(ProducerId(0)), Peer::Validator(ValidatorIndex(0))].map(is_prompt),
+            [true, false]
+        );
     }
 }

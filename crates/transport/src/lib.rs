@@ -271,7 +271,13 @@ impl Transport {
         let Endpoint { links, credentials: Credentials { committee, .. }, .. } = &*self.endpoint;
         let read_sample = |peer| links.get(peer).and_then(Link::read_round_trip).unwrap_or_default();
         let producers = links.iter().map(|link| link.peer).filter(|peer| matches!(peer, Peer::Producer(_)));
-        let validators = committee.list_validators().map(Peer::Validator).map(read_sample).collect();
+        let list_validators = || committee.list_validators().map(Peer::Validator);
+        let mut validators: Vec<_> = list_validators().map(read_sample).collect();
+        if !self.has_mesh() {
+            let used_peers =
+                list_validators().filter(|&peer| links.get(peer).is_some_and(Link::has_several_samples));
+            round_trip::limit_idle_samples(&mut validators, used_peers.map(read_sample).collect());
+        }
         round_trip::combine_round_trips(validators, committee.get_quorum(), producers.map(read_sample))
     }
 

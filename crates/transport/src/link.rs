@@ -18,7 +18,7 @@ use crate::event::TransportEvent;
 use crate::framing::CLOSE_FRAME;
 use crate::outbox::{FlushOutcome, Outbox, Writer};
 use crate::rate_limit::HandshakeBudget;
-use crate::round_trip::read_round_trip;
+use crate::round_trip::{has_several_samples, read_round_trip};
 
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 /// All the batches that a producer may have in flight, with their parity shards.
@@ -125,6 +125,14 @@ impl Link {
 
     pub fn read_round_trip(&self) -> Option<Duration> {
         read_round_trip(self.state.lock().connections.last()?.writer.get_stream())
+    }
+
+    pub fn has_several_samples(&self) -> bool {
+        self.state
+            .lock()
+            .connections
+            .last()
+            .is_some_and(|connection| has_several_samples(connection.writer.get_stream()))
     }
 
     pub fn count_unsent_bytes(&self) -> usize {

@@ -56,6 +56,18 @@ pub(crate) fn read_round_trip(stream: &impl AsRawFd) -> Option<Duration> {
     (time_us != u32::MAX).then(|| Duration::from_micros(time_us.into()))
 }
 
+/// Whether the connection has sent several messages after its handshake, each of which has measured its round trip.
+#[cfg(target_os = "linux")]
+pub(crate) fn has_several_samples(stream: &impl AsRawFd) -> bool {
+    const MIN_DATA_SEGMENT_COUNT: u32 = 4;
+    read_tcp_info(stream).is_some_and(|info| info.tcpi_data_segs_out >= MIN_DATA_SEGMENT_COUNT)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn has_several_samples(_stream: &impl AsRawFd) -> bool {
+    false
+}
+
 #[cfg(target_os = "linux")]
 pub fn read_unsent_bytes(stream: &impl AsRawFd) -> Option<usize> {
     Some(read_tcp_info(stream)?.tcpi_notsent_bytes as usize)
@@ -130,6 +142,17 @@ pub(crate) fn read_round_trip(_stream: &impl AsRawFd) -> Option<Duration> {
     None
 }
 
+/// Limits the samples of idle connections to the round trip of two thirds of `used_samples`. With relays, most connections
+/// have only the sample of their handshake, which has queued behind all others at the launch.
+pub(crate) fn limit_idle_samples(samples: &mut [Duration], mut used_samples: Vec<Duration>) {
+    const MIN_USED_COUNT: usize = 8;
+    if used_samples.len() >= MIN_USED_COUNT {
+        let index = used_samples.len() * 2 / 3;
+        let limit = *used_samples.select_nth_unstable(index).1;
+        samples.iter_mut().for_each(|sample| *sample = limit.min(*sample));
+    }
+}
+
 /// The round trip to the farthest producer, or within which a quorum answers. `validator_samples` has
 /// zero for unconnected validators, so hostile ones cannot raise the result above an honest one's.
 pub(crate) fn combine_round_trips(
@@ -154,6 +177,35 @@ mod tests {
         assert_eq!(combine_ms([0, 900, 2, 1], &[]), 2);
         assert_eq!(combine_ms([0, 80, 81, 1], &[1]), 80);
         assert_eq!(combine_ms([0, 1, 1, 1], &[1, 80]), 80);
+    }
+
+    #[test]
+    fn used_connections_lower_the_round_trip_and_never_raise_it() {
+        let combine_ms = |idle_ms: u64, used_ms: &[u64]| {
+            let used_samples = Vec::from_iter(used_ms.iter().copied().map(Duration::from_millis));
+            let mut samples =
+                [&vec![Duration::from_millis(idle_ms); 100 - used_ms.len()], &used_samples[..]].concat();
+            limit_idle_samples(&mut samples, used_samples);
+            combine_round_trips(samples, 67, std::iter::empty()).as_millis()
+        };
+        assert_eq!(combine_ms(30, &[2, 2, 2, 2, 2, 2, 3, 900, 900]), 3);
+        assert_eq!(combine_ms(80, &[1, 1, 1, 80, 80, 80, 80, 80, 80]), 80);
+        assert_eq!([combine_ms(2, &[900; 33]), combine_ms(80, &[1; 7])], [2, 80]);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_handshake_alone_is_not_several_samples() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut stream = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        stream.set_nodelay(true).unwrap();
+        let mut receiver = listener.accept().unwrap().0;
+        let results = [0; 4].map(|byte| {
+            std::io::Write::write_all(&mut stream, &[byte]).unwrap();
+            std::io::Read::read_exact(&mut receiver, &mut [0]).unwrap();
+            has_several_samples(&stream)
+        });
+        assert_eq!(results, [false, false, false, true]);
     }
 
     #[cfg(target_os = "linux")]
