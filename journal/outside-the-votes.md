@@ -54,7 +54,7 @@ Most of the gateway's difference is the cores' speed and a faster pairing check.
 | A record that is already canonical is recognized by literal comparisons, and is copied once. A reader's check does not write it again. | In a loop, per record with its hash: admission from 615 to 490 ns, a validator's check of a copy from 940 to 750, and reading a draw from 185 to 112. Text with spaces stays at 665. | Yes |
 | The trace's ring stores each chunk in the lowest free slot, and the first 1/64 of the slots stay resident | The gateway's page faults from 5.1, 5.0 to 2.3, 1.5, and the drain from 0.7 to 0.1. A gateway keeps up to 1 MiB, and a validator with readers 32 KiB. | Yes |
 | The supervisor is built at `opt-level` 2, and looks for a validator's log before it lists the directory; not measured apart | Its main thread from 34, 35 to 24, 21. It was [refused before](gateway-one-core.md#the-write-path) for 40 s of compile time and a gain of 4. | Yes |
-| A stream's chunk ends with the batch that reaches 64 KiB, not at 2 MiB | A validator commits many blocks at once, so a chunk grew up to 2 MiB in pages that the last trim had released. Page faults while writing events: from 5.1 to 1.8. | Yes |
+| A stream's chunk ends with the batch that reaches 64 KiB, not at 2 MiB | A validator commits many blocks at once, so a chunk grew up to 2 MiB in pages that the last trim had released. Page faults while writing events: from 5.1 to 1.8. A stream catches up at 354, 309 MB/s from the gateway and 200, 150 from a validator, against 313, 344 and 171, 185. | Yes |
 | One zstd context per thread for decompressing | Creating one had 3.7 in the gateway and 2.8 in the validators, presumably for its CPUID. Both are gone from the profile, which is within the noise of the totals. | Yes |
 | The checker expires deferred records by their write, and no longer visits all of them every 2 s | With 900,000 bets whose clients had disconnected, the supervisor from 100 to 5. That work had taken 65 of an overloaded core, at the normal priority. | Yes |
 | SSE2 in the scanner's search for the end of a string or number | 490 to 455 ns for admission, and 750 to 740 for a copy. The same loop left to the vectorizer took 600. | No |
