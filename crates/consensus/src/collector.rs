@@ -22,6 +22,8 @@ pub struct ShareCollector {
     last_share_time: Duration,
     /// A quorum with shares of the reserve has proved invalid.
     has_invalid_reserve: bool,
+    /// See `with_recent_signers`.
+    recent_signers: Option<SignerSet>,
     verified_signers: Vec<ValidatorIndex>,
     /// One aggregate per verified group. Groups stay whole, since their shares may be valid only in sum.
     verified_aggregates: Vec<BlsSignature>,
@@ -39,10 +41,17 @@ impl ShareCollector {
             has_new_share: false,
             last_share_time: Duration::ZERO,
             has_invalid_reserve: false,
+            recent_signers: None,
             verified_signers: Vec::new(),
             verified_aggregates: Vec::new(),
             invalid_signers: Vec::new(),
         }
+    }
+
+    /// `signers` are those of the latest certificate. If an aggregate is invalid but their part of it is valid, the other
+    /// shares join the reserve. So a leader does not repeat the search that the certificate's builder has made.
+    pub(crate) fn with_recent_signers(self, signers: SignerSet) -> Self {
+        Self { recent_signers: Some(signers), ..self }
     }
 
     /// `signer` must be a member of the committee.
@@ -53,9 +62,10 @@ impl ShareCollector {
         }
     }
 
-    /// Holds the share in reserve unless its signer `is_proven`.
+    /// Holds the share in reserve unless its signer `is_proven`. After an invalid quorum, the recent signers count instead.
     pub fn offer_share(&mut self, signer: ValidatorIndex, signature: BlsSignature, is_proven: bool) {
-        if is_proven {
+        let recent_signers = self.recent_signers.as_ref().filter(|_| self.has_invalid_reserve);
+        if recent_signers.map_or(is_proven, |signers| signers.contains(signer)) {
             self.insert_share(signer, signature);
         } else if self.senders.insert(signer) {
             self.reserve.push((signer, signature));
@@ -138,14 +148,18 @@ impl ShareCollector {
         std::mem::take(&mut self.invalid_signers)
     }
 
+    /// The senders of the shares that have stayed in a reserve with an invalid one.
+    pub(crate) fn list_suspects(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.reserve.iter().filter(|_| self.has_invalid_reserve).map(|share| share.0)
+    }
+
     /// A verified aggregate of all valid shares, if they are a quorum.
     pub fn build_aggregate(&mut self, committee: &Committee) -> Option<AggregateSignature> {
-        if self.count_shares() < committee.get_quorum() {
-            return None;
-        }
-        let shares = std::mem::take(&mut self.unverified);
-        if !shares.is_empty() && !self.accept_group(committee, &shares) {
-            self.bisect_invalid_group(committee, &shares);
+        while !self.unverified.is_empty() && self.count_shares() >= committee.get_quorum() {
+            let shares = std::mem::take(&mut self.unverified);
+            if !self.accept_group(committee, &shares) && !self.accept_recent_part(committee, &shares) {
+                self.bisect_invalid_group(committee, &shares);
+            }
         }
         if self.verified_signers.len() < committee.get_quorum() {
             return None;
@@ -168,6 +182,23 @@ impl ShareCollector {
         };
         self.verified_signers.extend(signers);
         self.verified_aggregates.push(aggregate);
+        true
+    }
+
+    /// Returns whether the recent signers' part of the invalid group `shares` is valid, and moves the rest to the reserve if so.
+    fn accept_recent_part(&mut self, committee: &Committee, shares: &[Share]) -> bool {
+        let Some(signers) = self.recent_signers.clone().filter(|_| !self.has_invalid_reserve) else {
+            return false;
+        };
+        let is_recent = |share: &Share| signers.contains(share.0);
+        let (recent, others): (Vec<_>, Vec<_>) = shares.iter().copied().partition(is_recent);
+        if others.is_empty() || !self.accept_group(committee, &recent) {
+            self.recent_signers = None;
+            return false;
+        }
+        self.unverified.extend(self.reserve.extract_if(.., |share| is_recent(share)));
+        self.reserve.extend(others);
+        self.has_invalid_reserve = true;
         true
     }
 
@@ -247,6 +278,23 @@ mod tests {
             });
             assert_eq!(last_index, Some(if is_reserve_valid { 8 } else { 9 }));
             assert_eq!(collector.take_invalid_signers(), []);
+        }
+    }
+
+    #[test]
+    fn invalid_shares_outside_the_recent_signers_are_searched_only_if_those_supply_no_quorum() {
+        for (recent_indexes, last_index) in [(3..10, 9), (3..9, 8), (0..7, 9)] {
+            let recent_signers = SignerSet::new(10, recent_indexes.clone().map(ValidatorIndex));
+            let mut collector = ShareCollector::new(MESSAGE).with_recent_signers(recent_signers);
+            let (committee, mut aggregate) = (create_committee(), None);
+            for index in 0..=last_index {
+                offer_share(&mut collector, index, index >= 2, true);
+                aggregate = collector.build_aggregate_with_reserve(&committee, Duration::ZERO, DELAY);
+            }
+            let has_search = recent_indexes != (3..10);
+            assert_eq!(aggregate.is_some(), recent_indexes != (3..9));
+            assert!(collector.build_aggregate_with_reserve(&committee, DELAY, DELAY).is_some());
+            assert_eq!(collector.take_invalid_signers().len(), if has_search { 2 } else { 0 });
         }
     }
 

@@ -44,7 +44,11 @@ pub(crate) struct OpenProposal {
 impl OpenProposal {
     pub fn new(context: &Context, proposal: SignedProposal) -> Self {
         let Vote { data, signature } = proposal.own_vote.get_local();
-        let mut collector = ShareCollector::new(data.hash_message(&context.committee));
+        let parent = &proposal.block.parent_certificate;
+        let timeouts = proposal.timeout_certificate.as_ref().filter(|_| parent.vote.rank.view < context.view);
+        let latest = timeouts.map_or(&parent.aggregate, |timeouts| &timeouts.aggregate);
+        let mut collector = ShareCollector::new(data.hash_message(&context.committee))
+            .with_recent_signers(latest.signers.clone());
         collector.insert_share(context.index, *signature);
         Self {
             proposal,

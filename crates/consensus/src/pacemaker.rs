@@ -104,13 +104,16 @@ impl Pacemaker {
         }
     }
 
-    /// Whether a producer's unchecked timeout certificate has proved invalid. It is checked once the view is overdue.
+    /// Whether a producer's unchecked timeout certificate has proved invalid. It is checked once the view is overdue, and
+    /// older than a peer's retransmission: all validators time out on an invalid proposal, and would then check at once.
     pub fn detect_forged_certificate(&mut self, context: &Context, certificates: &Certificates) -> bool {
         let is_forged = || {
             let certificate = certificates.get_timeout_certificate(context.view);
             certificate.is_some_and(|certificate| certificate.verify_quorum(&context.committee).is_err())
         };
-        self.has_timed_out && *self.is_certificate_forged.get_or_insert_with(is_forged)
+        self.has_timed_out
+            && self.start_time + RETRANSMISSION_INTERVAL <= context.now
+            && *self.is_certificate_forged.get_or_insert_with(is_forged)
     }
 
     /// `signature` is for the current view.

@@ -45,15 +45,16 @@ impl PostponedChecks {
         self.sync_infos.contains_key(&sender)
     }
 
+    /// `sync_info` is due with any other that is waiting, or else at `check_time`.
     pub fn insert_sync_info(
         &mut self,
-        context: &Context,
         sender: ValidatorIndex,
         sync_info: SyncInfo,
+        check_time: Duration,
         timers: &mut Timers,
     ) {
         if self.sync_infos.is_empty() {
-            timers.set_timer(Timer::PostponedCheck, compute_check_time(context));
+            timers.set_timer(Timer::PostponedCheck, check_time);
         }
         self.sync_infos.insert(sender, sync_info);
     }

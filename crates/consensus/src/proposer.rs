@@ -135,6 +135,7 @@ impl Proposer {
         &mut self,
         context: &Context,
         certificates: &mut Certificates,
+        signer_history: &mut SignerHistory,
         effects: &mut Effects,
     ) -> bool {
         let Some(open) = &mut self.open else { return false };
@@ -144,6 +145,7 @@ impl Proposer {
             effects.report_violation(signer, Violation::Share);
         }
         let Some(certificate) = certificate else { return false };
+        open.collector.list_suspects().for_each(|suspect| signer_history.forget_signer(suspect));
         let voting_time = context.now - open.get_start_time();
         self.pacer.record_voting_time(voting_time);
         if let Some(open) = self.open.take() {

@@ -29,6 +29,11 @@ impl SignerHistory {
         }
     }
 
+    /// `validator` counts as unproven until it signs a certificate again.
+    pub fn forget_signer(&mut self, validator: ValidatorIndex) {
+        self.remaining_counts[validator.to_usize()] = 0;
+    }
+
     pub fn is_proven(&self, validator: ValidatorIndex) -> bool {
         self.remaining_counts.get(validator.to_usize()).is_some_and(|&count| count > 0)
     }

@@ -28,7 +28,7 @@ pub(crate) enum Timer {
     RoundCheck,
     /// The validator verifies a commit proof among its deferred certificates.
     CommitCheck,
-    /// The validator verifies the certificates that followers have sent since a forgery.
+    /// The validator verifies the certificates that have waited in `PostponedChecks`.
     PostponedCheck,
     /// The validator verifies the signatures of double proposals.
     MisconductCheck,

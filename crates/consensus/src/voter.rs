@@ -220,6 +220,12 @@ pub(crate) fn store_proposal(
     }
 }
 
+/// Whether `block` is for the attempt after the current one, and from its leader.
+pub(crate) fn is_next_attempt(context: &Context, block: &Block) -> bool {
+    let view = context.view.get_next_attempt();
+    block.rank.view == view && block.proposer == context.schedule.get_leader(view.attempt)
+}
+
 /// One proposal that cannot be decided yet.
 #[derive(Default)]
 pub(crate) struct HeldProposal(Option<Proposal>);
@@ -233,9 +239,12 @@ impl HeldProposal {
         self.0.as_ref().is_some_and(|held| held.block.rank.view == context.view)
     }
 
-    /// A claim about a later view cannot displace the current leader's proposal.
+    /// A claim about a later view cannot displace the current leader's proposal, nor the next one's.
     pub fn hold_proposal(&mut self, context: &Context, proposal: Proposal) {
-        if proposal.block.rank.view == context.view || !self.is_waiting_for_parent(context) {
+        let get_priority = |Proposal { block, .. }: &Proposal| {
+            (block.rank.view == context.view, is_next_attempt(context, block))
+        };
+        if Some(get_priority(&proposal)) >= self.0.as_ref().map(get_priority) {
             self.0 = Some(proposal);
         }
     }

@@ -9,6 +9,12 @@ use wildgate_types::{
 
 use super::{Replica, ViewMessage};
 use crate::interface::{Phase, Violation};
+use crate::postponed_checks::compute_check_time;
+use crate::voter::is_next_attempt;
+
+/// The next leader's proposal waits this fraction of the base timeout for a producer's copy of its timeout certificate,
+/// which needs no check. It often overtakes that copy, since the producer sends to the leader first.
+const PRODUCER_WAIT_DIVISOR: u32 = 2;
 
 impl Replica {
     pub(super) fn handle_message(
@@ -256,13 +262,24 @@ impl Replica {
         {
             self.certificates.verify_commit(&mut self.effects);
         }
+        let build_sync_info = || SyncInfo {
+            highest_certificate: block.parent_certificate.clone(),
+            commit_certificate: None,
+            timeout_certificate: timeout_certificate.clone(),
+        };
         if self.must_postpone_checks(sender) {
-            let sync_info = SyncInfo {
-                highest_certificate: block.parent_certificate.clone(),
-                commit_certificate: None,
-                timeout_certificate: timeout_certificate.clone(),
-            };
-            return self.handle_sync_info(sender.into(), &sync_info);
+            return self.handle_sync_info(sender.into(), &build_sync_info());
+        }
+        if self.is_ahead_of_producer(proposal) {
+            let check_time =
+                self.context.now + self.context.timing.get_base_timeout() / PRODUCER_WAIT_DIVISOR;
+            self.postponed_checks.insert_sync_info(
+                sender,
+                build_sync_info(),
+                check_time,
+                &mut self.effects.timers,
+            );
+            return Ok(());
         }
         if let Some(certificate) = timeout_certificate {
             self.certificates.accept_timeout_certificate(certificate)?;
@@ -274,11 +291,20 @@ impl Replica {
         Ok(())
     }
 
+    /// Whether `proposal` is the next leader's, and a producer is probably still sending its timeout certificate.
+    fn is_ahead_of_producer(&self, proposal: &Proposal) -> bool {
+        let context = &self.context;
+        is_next_attempt(context, &proposal.block)
+            && proposal.timeout_certificate.is_some()
+            && self.certificates.get_proven_view() == context.view
+            && self.publisher.get_first_producer().is_some()
+    }
+
     fn handle_sync_info(&mut self, sender: Peer, sync_info: &SyncInfo) -> Result<(), Violation> {
         match sender {
             Peer::Validator(sender) if self.must_postpone_checks(sender) && self.needs_check(sync_info) => {
-                let timers = &mut self.effects.timers;
-                self.postponed_checks.insert_sync_info(&self.context, sender, sync_info.clone(), timers);
+                let (check_time, timers) = (compute_check_time(&self.context), &mut self.effects.timers);
+                self.postponed_checks.insert_sync_info(sender, sync_info.clone(), check_time, timers);
                 Ok(())
             }
             _ => self.apply_sync_info(sender, sync_info),

@@ -19,7 +19,12 @@ impl Replica {
     /// Returns whether the step found sync info for another view, which takes another step.
     pub(super) fn run_step(&mut self, source: Option<Peer>, view_message: Option<ViewMessage>) -> bool {
         if let Some(proposer) = &mut self.proposer
-            && proposer.form_certificate(&self.context, &mut self.certificates, &mut self.effects)
+            && proposer.form_certificate(
+                &self.context,
+                &mut self.certificates,
+                &mut self.signer_history,
+                &mut self.effects,
+            )
         {
             self.publisher.request_report();
         }
@@ -186,8 +191,12 @@ impl Replica {
                 }
             }
             ProposalDecision::HoldForView => {
+                // An honest leader has a certificate from the previous epoch, or else its proposal proves its view.
+                let parent_epoch = proposal.block.parent_certificate.vote.rank.view.epoch;
                 self.held.hold_proposal(context, proposal);
-                self.request_status(sender);
+                if rank.view.epoch <= parent_epoch.get_next() {
+                    self.request_status(sender);
+                }
             }
             ProposalDecision::HoldForParent => {
                 self.held.hold_proposal(context, proposal);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wildgate_consensus::{Event, Input};
-use wildgate_types::{BeaconMode, Height, Message, ProducerId, Proposal, Rank, SyncInfo, Timeout};
+use wildgate_types::{BeaconMode, Epoch, Height, Message, ProducerId, Proposal, Rank, SyncInfo, Timeout};
 
 use crate::fixture::*;
 
@@ -103,6 +103,57 @@ fn next_leader_waits_for_the_certificate_of_a_connected_producer_after_a_forgery
     assert_eq!((fixture.replica.get_view().attempt, fixture.list_sent("status_request").len()), (0, 0));
     fixture.run_for(MAX_POSTPONEMENT);
     assert_eq!((fixture.replica.get_view().attempt, fixture.list_sent("vote").len()), (1, 2));
+}
+
+#[test]
+fn next_leader_that_overtakes_the_producer_waits_briefly_and_its_proposal_is_not_displaced() {
+    for has_producer_copy in [true, false] {
+        let mut fixture = start_voter();
+        fixture.handle_input(Input::Connected(ProducerId(0).into()));
+        // A vote despite the forgery shows that the leader's certificate has not been verified.
+        let signed_view = get_view(has_producer_copy.into());
+        let timeout_certificate = Some(fixture.sign_timeout_certificate(get_view(0), signed_view));
+        let proposal = Proposal { timeout_certificate, ..fixture.build_proposal(1, false) };
+        fixture.deliver_message(1, Message::Proposal(proposal));
+        let later_proposal = fixture.build_proposal(3, false);
+        fixture.deliver_message(3, Message::Proposal(later_proposal));
+        if has_producer_copy {
+            let timeout_certificate = Some(fixture.sign_timeout_certificate(get_view(0), get_view(0)));
+            let sync_info = SyncInfo { timeout_certificate, ..fixture.replica.build_sync_info() };
+            fixture.deliver_producer_message(0, Message::SyncInfo(sync_info));
+        }
+        let delay = fixture.run_until(SECOND, |fixture| fixture.list_sent("vote").len() == 2);
+        assert_eq!(delay, if has_producer_copy { Duration::ZERO } else { INTERVAL / 2 });
+        fixture.run_for(INTERVAL);
+        assert_eq!(count_rejections(&fixture), 0);
+    }
+}
+
+#[test]
+fn proposal_causes_a_status_request_only_if_its_parent_is_from_the_previous_epoch_or_its_own() {
+    for (epoch, expected_count) in [(1, 1), (2, 0)] {
+        let mut fixture = start_voter();
+        let mut proposal = fixture.build_proposal(3, false);
+        proposal.block.rank.view.epoch = Epoch(epoch);
+        fixture.deliver_message(3, Message::Proposal(proposal));
+        assert_eq!(fixture.list_sent("status_request").len(), expected_count);
+    }
+}
+
+#[test]
+fn past_timeout_causes_no_check_of_a_producers_certificate_in_the_first_second_of_a_view() {
+    let mut fixture = start_voter();
+    let timeout_certificate = Some(fixture.sign_timeout_certificate(get_view(0), get_view(1)));
+    let sync_info = SyncInfo { timeout_certificate, ..fixture.replica.build_sync_info() };
+    fixture.deliver_producer_message(0, Message::SyncInfo(sync_info));
+    fixture.deliver_message(1, Message::ProgressRequest { first_height: Height(1) });
+    assert!(fixture.find_timeout_cause().is_some());
+    // Only a validator that has found the forgery answers with a timeout.
+    for expected_kind in ["sync_info", "timeout"] {
+        fixture.deliver_timeouts([3], get_view(0));
+        assert_eq!(fixture.get_last_message().map(<&str>::from), Some(expected_kind));
+        fixture.run_for(SECOND);
+    }
 }
 
 #[test]

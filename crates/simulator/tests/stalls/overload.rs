@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use wildgate_consensus::Input;
-use wildgate_simulator::ServiceBounds;
+use wildgate_simulator::{Cluster, Operation, ServiceBounds};
 use wildgate_types::*;
 
 use crate::coalition::*;
@@ -85,6 +85,25 @@ fn invalid_first_votes_do_not_depose_a_leader() {
         });
         assert!(coalition.cluster.build_statistics().rejected_messages > 0, "seed {seed}");
         coalition.assert_service("invalid first votes", BOUNDS);
+        coalition.assert_no_honest_leader_is_deposed();
+    });
+}
+
+/// A pairing check takes that long without vector instructions, so a search among all shares, or a check by every voter,
+/// outlasts a leader's deadline. The members count as recent signers at first, and the first leaders must search their shares.
+#[test]
+fn invalid_signatures_depose_honest_leaders_only_at_their_start() {
+    check_seeds(1, |seed| {
+        let mut config = build_load_config(seed);
+        config.parameters.epoch_length = 32;
+        config.machine.as_mut().unwrap().costs.set_cost(Operation::Pairing, Duration::from_micros(1_100));
+        let mut coalition = Coalition::new(start_load(Cluster::new(config)));
+        coalition.cluster.set_behaviors(&list_hostile(), &[Behavior::InvalidSignatures]);
+        coalition.cluster.run_for(DURATION / 8);
+        coalition.restart_measurement();
+        coalition.cluster.run_for(DURATION / 2);
+        assert!(count_actions(&coalition.cluster, Behavior::InvalidSignatures) > 0, "seed {seed}");
+        coalition.assert_service("invalid signatures", BOUNDS);
         coalition.assert_no_honest_leader_is_deposed();
     });
 }
