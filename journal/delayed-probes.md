@@ -27,6 +27,53 @@ In the second row a leader and its next three successors had the product's prior
 
 With the whole time, a view ends at the quorum's last reply, and the leader has no time to report a certificate. A launch's slow probe, cut to a bound, made the next failed turn longer, so such a probe now gives no delay.
 
+## Real processes
+
+The same build ran with and without the delay, on `game` with three seeds, before that day's savings of CPU time. The one-core pairs ran side by side. The host's other cores were saturated, which slowed a block by up to a third, so the p99s show no gain.
+
+| Without; with | Turns | Probes per turn | Honest leaders deposed | An honest successor's first commit (ms) | Mean `L` (ms) | p99 (ms) |
+|---|---|---|---|---|---|---|
+| 4 cores, 20 s | 62; 59 | 1.26; 0.71 | 0; 0 | 44; 42 | 172; 155 | 104, 199, 1,799; 134, 156, 98 |
+| One core, 82 ms, epochs of 32 blocks, 35 s | 51; 49 | 0.88; 0.73 | 0; 1 | 194; 134 | 448; 376 | 870, 451, 368; 707, 759, 344 |
+| One core, 62 ms, 60 s | 48; 47 | 2.90; 2.94 | 4; 4 | 261; 217 | 645; 711 | 1,188, 1,613, 765; 1,262, 1,409, 829 |
+
+The turns exclude the first epoch. In the last row the core was 92% busy, so few probes were quiet.
+
+## A test whose burst missed the probe
+
+`burst_before_a_leader_stops_keeps_the_bounds` requires its attack to raise `T` above 100 ms. With the delay and the cheaper checks after hostile turns, `T` reached 97 ms, and exactly as much with a burst 6 ms later. So the burst did not set it.
+A fixed wait of 40 ms met that requirement in two seeds of three, and waits of 0 to 70 ms in three of six. The burst now follows the next probe, which raises `T` to about 230 ms in six seeds of six, with a p99 of 544 to 919 ms against the unchanged bound of 1 s.
+In seed 1 that gives the same figures as `bursts_behind_two_probes_keep_the_bounds`, probably because the rate limits pace both bursts alike. `bursts_with_silent_predecessors_keep_the_bounds` keeps the earlier timing.
+
+## The end of a beacon outage beside a busy neighbor
+
+`the_end_of_an_outage_barely_slows_ordering_beside_a_busy_neighbor` allows 1.5 times the usual p99. The delay lowers that usual p99, and not the one after the outage, so three of six seeds exceed the ratio instead of one.
+
+| p99 of seeds 1 to 6 (ms) | Usual | After the outage |
+|---|---|---|
+| Without the delay | 320, 302, 292, 304, 314, 299 | 346, 364, 562, 343, 348, 355 |
+| With it | 263, 259, 255, 266, 259, 261 | 408, 391, 551, 339, 406, 353 |
+
+## The block interval
+
+It is unchanged. The simulator's fast costs, with 16 seeds and default epochs:
+
+| Cores | `I` and least `T` (ms) | p50 (ms) | p99 (ms) | Cores used | Turns |
+|---|---|---|---|---|---|
+| 1 | 82, 72, 62, 52 | 163, 146, 130, 115 | 313, 269, 309, 303 | 0.66, 0.70, 0.76, 0.82 | 208, 229, 263, 308 |
+| 4 | 20, 17, 14 | 41, 36, 32 | 71, 61, 63 | 1.64, 1.85, 2.19 | 282, 317, 390 |
+
+- **On one core a shorter interval lowers the p50, and failed turns keep the p99.** With the slow costs, 62 ms raises the p99 from 476 to 667 ms. One real pair had 672 ms at 70 ms against 402 at 82, and two of the simulator's tests of a beacon outage fail at 70 ms.
+- **On 4 cores 17 ms gains a seventh,** but only if the least `T` follows it, since a slow leader sustains `3 T`. That shortens the deadlines of every small network too, which was not tested with real processes.
+
+## What stands in the way
+
+On one fast simulated core at 68 ms, the median incident has an `L` of 305 ms. A failed turn takes 130 ms on average, and the successor's first commit 123 ms.
+
+- **Blocks that follow each other at once cost their whole CPU time.** A paced round takes 19 ms, since the stragglers, the bundles and the hostile messages follow it in idle time. A successor's second round takes 39 ms.
+- **Its first round takes 60 to 100 ms.** It also has the change of view, the probe's last replies and the timeouts that each `timeout_flood` validator sends to all. A deadline must exceed that round, so a failed turn cannot be much shorter.
+- **The first second of load** was the worst one in 8 of 10 real runs of 10 s on one core, at 280 to 980 ms. Voters check the launch's beacon rounds then, and a slow first leader uses the `T` that the launch has raised.
+
 ## What failed
 
 | Variant, on one fast core unless stated | Result |
@@ -36,6 +83,7 @@ With the whole time, a view ends at the quorum's last reply, and the leader has 
 | The first certificate is due after `1.6 U` instead of `1.2 U` | 2 deposed and `L` 367 ms, but each failed turn is longer wherever the round is short |
 | Learners from a view's second block on, with or without the ramp at its end | 66 and 64 deposed; on 4 cores `L` 104 and 98 instead of 96 ms |
 | The pacer stretches from `0.8 I` by a factor of 2, or never | No difference on one slow core at 82 ms. At 62 ms the p99 was 780 and 709 against 667 ms. |
+| The pacer keeps 1.5 voting times, with real processes, in five pairs of 10 s | The first second had 351, 570, 649, 494 and 980 ms, against 278, 491, 590, 394 and 970 ms. |
 | A longer wait after validators have timed out by themselves | No difference |
 | `0.6 T` for the first commit and `U` for the first certificate, on 4 fast cores | 2 ms less per failed turn |
 | Half of the slack, on 4 fast cores | `slow_leader` then held almost no proposal, for a cause that was not found. That would test less, so the slack stays. |

@@ -245,10 +245,18 @@ fn check_bursts_before_leaders_stop(seed: u64, attack: &str, send_bursts: impl F
     coalition.assert_service(attack, BOUNDS);
 }
 
+/// Returns once the next probe has left, or after a second.
+fn wait_for_probe(Coalition { cluster, traffic, .. }: &mut Coalition) {
+    let probe_count = traffic.borrow().probes.len();
+    cluster.run_until(SECOND, |_| traffic.borrow().probes.len() > probe_count);
+}
+
 #[test]
 fn burst_before_a_leader_stops_keeps_the_bounds() {
     check_seeds(1, |seed| {
         check_bursts_before_leaders_stop(seed, "a burst before a leader stops", |coalition| {
+            // An earlier burst has mostly been read when the probe leaves, and so barely raises the base timeout.
+            wait_for_probe(coalition);
             send_ignored_messages(coalition, &list_honest_peers(), 15)
         })
     });
@@ -256,10 +264,8 @@ fn burst_before_a_leader_stops_keeps_the_bounds() {
 
 fn check_bursts_behind_two_probes(seed: u64) {
     check_bursts_before_leaders_stop(seed, "bursts behind two probes", |coalition| {
-        let traffic = coalition.traffic.clone();
         for message_count in [6, 9] {
-            let probe_count = traffic.borrow().probes.len();
-            coalition.cluster.run_until(SECOND, |_| traffic.borrow().probes.len() > probe_count);
+            wait_for_probe(coalition);
             send_ignored_messages(coalition, &list_honest_peers(), message_count);
             coalition.cluster.run_for(20 * MILLISECOND);
         }
