@@ -16,7 +16,7 @@ use wildgate_node::progress::report_progress;
 use wildgate_node::{
     HOUSEKEEPING_INTERVAL, NodeConfig, ThreadPriority, lower_thread_priority, wait_for_housekeeping,
 };
-use wildgate_storage::{Floors, LogReader, Rotation, SharedLog};
+use wildgate_storage::{Floors, LogReader, Rotation, SharedLog, run_with_offloaded_fsyncs};
 use wildgate_types::{Committee, Height, Peer, Retention};
 
 use crate::HistoryFetcher;
@@ -57,7 +57,7 @@ async fn run_in_background<T: Send + 'static>(
     let (sender, receiver) = oneshot::channel();
     std::thread::Builder::new().name("segments".to_owned()).spawn(move || {
         lower_thread_priority(ThreadPriority::Background);
-        _ = sender.send(work());
+        _ = sender.send(run_with_offloaded_fsyncs(work));
         trim_heap();
     })?;
     receiver.await?

@@ -38,15 +38,14 @@ pub fn lower_thread_priority(priority: ThreadPriority) {
 /// Blocks the caller while `work` runs on spare CPU time. At the normal priority, the bulk work of several
 /// nodes that start together times out honest leaders. See `journal/long-runs.md`.
 pub fn run_at_low_priority<T: Send>(work: impl FnOnce() -> T + Send) -> io::Result<T> {
-    run_at_priority("background", ThreadPriority::Background, work, || {})
+    run_at_priority("background", ThreadPriority::Background, work)
 }
 
-/// Runs `work` on a thread called `name`. The calling thread keeps its priority, runs `own_work`, and then waits.
+/// Runs `work` on a thread called `name`. The calling thread keeps its priority, and waits.
 pub fn run_at_priority<T: Send>(
     name: &str,
     priority: ThreadPriority,
     work: impl FnOnce() -> T + Send,
-    own_work: impl FnOnce(),
 ) -> io::Result<T> {
     let run_work = || {
         lower_thread_priority(priority);
@@ -54,7 +53,6 @@ pub fn run_at_priority<T: Send>(
     };
     thread::scope(|scope| {
         let handle = thread::Builder::new().name(name.to_owned()).spawn_scoped(scope, run_work)?;
-        own_work();
         Ok(handle.join().expect("a panic ends the process"))
     })
 }

@@ -34,7 +34,7 @@ pub struct Subject {
 }
 
 /// The total time that the calling thread has waited for a core; `None` if the kernel does not report it.
-pub fn read_run_delay() -> Option<Duration> {
+fn read_run_delay() -> Option<Duration> {
     let mut buffer = [0; 64];
     let byte_count = STATISTICS_FILE.with(|file| file.as_ref()?.read_at(&mut buffer, 0).ok())?;
     str::from_utf8(&buffer[..byte_count]).ok()?.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)

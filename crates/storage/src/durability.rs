@@ -4,10 +4,15 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 
+use crate::offload;
+
 /// Makes the content and the size of `file` durable.
 pub fn fsync_file(file: &File) -> io::Result<()> {
-    // Not through libc, each of whose pages costs a vote a miss of the TLB.
-    rustix::io::retry_on_intr(|| rustix::fs::fdatasync(file))?;
+    match offload::fsync_file(file) {
+        Some(result) => result?,
+        // Not through libc, each of whose pages costs a vote a miss of the TLB.
+        None => rustix::io::retry_on_intr(|| rustix::fs::fdatasync(file))?,
+    }
     #[cfg(test)]
     crate::crash_tests::observe_fsync(file);
     Ok(())

@@ -85,11 +85,16 @@ impl Log {
         self.append_sealed_data(records)
     }
 
-    /// Like [`Self::append`] for a caller that is about to fsync, which then takes one direct write. Until then, only
-    /// the readers of this process see `records`, and its exit loses them.
+    /// Like [`Self::append`] for a caller that will soon fsync, which then takes one direct write. Until then or
+    /// [`Self::write_tail`], only the readers of this process see `records`, and its exit loses them.
     pub fn append_before_fsync(&mut self, records: &[LogRecord]) -> Result<(), StorageError> {
         self.writer.append_to_tail(records)?;
         self.append_sealed_data(records)
+    }
+
+    /// Writes the records of [`Self::append_before_fsync`] to the page cache.
+    pub fn write_tail(&mut self) -> Result<(), StorageError> {
+        self.writer.run_operation(Appender::write_buffered)
     }
 
     fn append_sealed_data(&self, records: &[LogRecord]) -> Result<(), StorageError> {

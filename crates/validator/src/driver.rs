@@ -1,6 +1,6 @@
 //! The voting thread's poll loop: passes inputs to the state machine, and applies its outputs in a safe order.
 //!
-//! A follower's block takes five system calls: one poll, read, write, fsync and send.
+//! A follower's block takes five system calls: one poll, read and send, and the submission and completion of a durable write.
 
 mod relaying;
 
@@ -21,7 +21,7 @@ use wildgate_node::timing_log;
 use wildgate_node::{NodeConfig, ThreadPriority, get_unix_time_ms, run_at_low_priority, run_at_priority};
 use wildgate_relay::RelayLayer;
 use wildgate_shards::{RequestQueue, ShardRequest};
-use wildgate_storage::{Log, LogReader};
+use wildgate_storage::{LogReader, run_with_offloaded_fsyncs};
 use wildgate_transport::{DialPriority, Poller, RoundTripSampler, TransportEvent};
 use wildgate_types::limits::MAX_URGENT_SYNC_BLOCK_COUNT;
 use wildgate_types::{
@@ -33,7 +33,6 @@ pub(crate) use self::relaying::create_relay_layer;
 use crate::Validator;
 use crate::entry_checks::EntryChecks;
 use crate::events::EventRecorder;
-use crate::fsync_delegate::{FsyncClient, create_fsync_channel};
 use crate::leader_forecast::LeaderForecast;
 use crate::report::DriverStatus;
 use crate::requests::DriverRequest;
@@ -41,6 +40,9 @@ use crate::segment_reads::SegmentReads;
 
 /// This many of a leader's successors already have its priority.
 const PROMOTED_SUCCESSOR_COUNT: usize = 3;
+/// A record that needs no fsync waits this long for the next vote's write. A write of its own would dirty the page
+/// cache, and the next fsync would then need the writeback throttle for its data too. See `journal/fsync-offload.md`.
+const MAX_WRITE_DELAY: Duration = Duration::from_millis(500);
 
 pub(crate) struct Driver {
     validator: Arc<Validator>,
@@ -50,8 +52,8 @@ pub(crate) struct Driver {
     faults: watch::Receiver<NodeFaults>,
     shard_requests: RequestQueue,
     group_commit: GroupCommit,
-    /// `None` on the leading thread.
-    fsync_client: Option<FsyncClient>,
+    /// When the records that are only in memory are written, unless an fsync comes first.
+    write_deadline: Option<Duration>,
     entry_checks: EntryChecks,
     segment_reads: SegmentReads,
     /// The start of the current pass, if it has had a proposal.
@@ -119,7 +121,7 @@ impl Driver {
             faults,
             shard_requests: RequestQueue::default(),
             group_commit: GroupCommit::default(),
-            fsync_client: None,
+            write_deadline: None,
             entry_checks: EntryChecks::default(),
             segment_reads: SegmentReads::new(),
             proposal_time: None,
@@ -142,16 +144,8 @@ impl Driver {
         self.update_forecast();
         loop {
             self.run_role(true)?;
-            let (validator, (client, server)) = (self.validator.clone(), create_fsync_channel());
-            let run_follower = || {
-                self.fsync_client = Some(client);
-                let result = run_with_free_lists(|| self.run_role(false));
-                self.fsync_client = None;
-                result
-            };
-            let result = run_at_priority("voting", ThreadPriority::Follower, run_follower, || {
-                server.serve_requests(&validator.log)
-            });
+            let run_follower = || run_with_offloaded_fsyncs(|| run_with_free_lists(|| self.run_role(false)));
+            let result = run_at_priority("voting", ThreadPriority::Follower, run_follower);
             // At the limit on threads, this thread follows too.
             result.unwrap_or_else(|_| self.run_role(false))?;
         }
@@ -165,7 +159,8 @@ impl Driver {
                 self.serve_shard_request();
             }
             let deadline = if self.shard_requests.is_empty() {
-                self.participant.get_next_deadline().min(self.get_relay_deadline())
+                let deadline = self.participant.get_next_deadline().min(self.get_relay_deadline());
+                deadline.min(self.write_deadline.unwrap_or(Duration::MAX))
             } else {
                 Duration::ZERO
             };
@@ -201,6 +196,9 @@ impl Driver {
         self.handle_relay_timer(now)?;
         // No vote waits for the rest.
         self.finish_group_commit()?;
+        if self.write_deadline.take_if(|deadline| *deadline <= now).is_some() {
+            self.validator.log.lock().write_tail()?;
+        }
         self.update_forecast();
         for request in self.validator.requests.take_requests() {
             self.handle_request(request)?;
@@ -370,9 +368,8 @@ impl Driver {
         }
         self.entry_checks.cancel_checks(|entry| self.participant.is_entry_unverified(entry));
         if !records.is_empty() {
-            let append_records =
-                if self.group_commit.is_pending() { Log::append_before_fsync } else { Log::append };
-            append_records(&mut self.validator.log.lock(), &records)?;
+            self.validator.log.lock().append_before_fsync(&records)?;
+            self.write_deadline.get_or_insert(now + MAX_WRITE_DELAY);
         }
         for record in &records {
             if let LogRecord::Block(block) = record {
@@ -416,10 +413,8 @@ impl Driver {
         let (log, start_time) = (&self.validator.log, self.start_time.elapsed());
         let has_records = log.lock().count_volatile_bytes() > 0;
         timing_log::record_step("fsync");
-        match &mut self.fsync_client {
-            Some(client) => client.fsync_log(log)?,
-            None => log.lock().fsync_file()?,
-        }
+        log.lock().fsync_file()?;
+        self.write_deadline = None;
         if has_records {
             let end_time = self.start_time.elapsed();
             self.participant.record_fsync(end_time, end_time - start_time);

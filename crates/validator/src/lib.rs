@@ -10,7 +10,6 @@ mod driver;
 mod entry_checks;
 mod events;
 mod forged_responses;
-mod fsync_delegate;
 mod history;
 mod http;
 mod leader_forecast;

@@ -258,7 +258,7 @@ impl Supervisor {
             let byte_count = pages.iter().flatten().map(|page| page.page.bytes.len()).sum();
             let mut check_pages = || pages.take().map(|pages| collected.add_pages(pages, &layout));
             if LOW_PRIORITY_BYTES.contains(&byte_count) {
-                let _ = run_at_priority("trace-checker", ThreadPriority::Follower, &mut check_pages, || {});
+                let _ = run_at_priority("trace-checker", ThreadPriority::Follower, &mut check_pages);
             }
             // Also if no thread could be started.
             check_pages();
