@@ -20,7 +20,7 @@ impl Replica {
         }
         if !self.startup.can_vote(certificates) {
             self.startup.hold_probe(producer, probe_id);
-        } else if !self.slow_disk.delay_probe(context.now, producer, probe_id) {
+        } else if !self.slow_disk.delay_probe(context, producer, probe_id) {
             self.send_probe_reply(producer, probe_id);
             self.effects.append_record(LogRecord::VotingState(self.certificates.get_voting_state().clone()));
         }

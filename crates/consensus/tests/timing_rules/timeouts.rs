@@ -139,7 +139,14 @@ fn probe_gets_a_timeout_for_the_producer_alone_and_does_not_end_the_view() {
 
 #[test]
 fn probe_waits_on_a_timer_instead_of_an_fsync_only_soon_after_two_slow_fsyncs() {
-    let cases = [([500, 600], 0), ([500, 600], 2_000), ([60_000, 1], 0), ([1, 60_000], 0), ([99, 99], 0)];
+    let cases = [
+        ([500, 600], 0),
+        ([500, 600], 2_000),
+        ([60_000, 1], 0),
+        ([1, 60_000], 0),
+        ([24, 24], 0),
+        ([25, 99], 300),
+    ];
     let replies = cases.map(|(fsync_times_ms, age_ms)| {
         let mut fixture = start_voter(10, 9);
         for time_ms in fsync_times_ms {
@@ -151,7 +158,7 @@ fn probe_waits_on_a_timer_instead_of_an_fsync_only_soon_after_two_slow_fsyncs() 
         let delay = fixture.run_until(SECOND, |fixture| !fixture.list_sent("probe_reply").is_empty());
         (delay.as_millis(), fixture.record_count)
     });
-    assert_eq!(replies, [(500, 0), (0, 1), (0, 1), (0, 1), (0, 1)]);
+    assert_eq!(replies, [(500, 0), (0, 1), (0, 1), (0, 1), (0, 1), (25, 0)]);
 }
 
 #[test]
