@@ -21,6 +21,7 @@ static ZERO_PAGE: Page = Page([0; PAGE_BYTES]);
 pub struct Appender {
     /// The log with `O_DIRECT`; `None` if the file system has refused that.
     direct_file: Option<File>,
+    has_durable_writes: bool,
     durable_offset: u64,
     /// The later bytes are only in the tail.
     written_offset: u64,
@@ -44,6 +45,7 @@ impl Appender {
         *frames.tail.write() = Tail::new(end_offset, &partial_page);
         Ok(Self {
             direct_file,
+            has_durable_writes: offload::supports_durable_writes(&frames.file),
             durable_offset: end_offset,
             written_offset: end_offset,
             end_offset,
@@ -86,7 +88,7 @@ impl Appender {
     pub fn fsync_file(&mut self, frames: &FrameFile) -> io::Result<()> {
         // A direct write would first write a dirty page back, as an operation of its own.
         let is_file_clean = self.written_offset == self.durable_offset;
-        if is_file_clean && self.overwrite_durably(frames)? {
+        if is_file_clean && self.has_durable_writes && self.overwrite_durably(frames)? {
             return Ok(());
         }
         if is_file_clean && let Err(error) = self.write_direct(frames) {

@@ -9,6 +9,7 @@ use std::cell::Cell;
 use std::fs::File;
 use std::io::{self, IoSlice};
 use std::os::fd::AsRawFd as _;
+use std::sync::OnceLock;
 
 const IOCB_CMD_FDSYNC: u16 = 3;
 const IOCB_CMD_PWRITEV: u16 = 8;
@@ -84,10 +85,33 @@ pub fn fsync_file(file: &File) -> Option<io::Result<()>> {
     Some(unsafe { run_request(request) }?.map(drop))
 }
 
+/// Whether the file system is known to fsync an asynchronous write with `RWF_DSYNC`. FUSE, for one, may skip that.
+pub fn supports_durable_writes(file: &File) -> bool {
+    const EXT4_MAGIC: u32 = 0xef53;
+    const XFS_MAGIC: u32 = 0x5846_5342;
+    const TMPFS_MAGIC: u32 = 0x0102_1994;
+    rustix::fs::fstatfs(file)
+        .is_ok_and(|status| [EXT4_MAGIC, XFS_MAGIC, TMPFS_MAGIC].contains(&(status.f_type as u32)))
+}
+
+/// Whether the kernel refuses an empty write with an unknown flag. An emulation such as gVisor may ignore all flags.
+fn probe_write_flags(file: &File) -> bool {
+    let (opcode, descriptor) = (IOCB_CMD_PWRITEV, file.as_raw_fd());
+    // SAFETY: the request has no buffer.
+    let result =
+        unsafe { run_request(Request { opcode, write_flags: i32::MIN, descriptor, ..Request::default() }) };
+    result.is_none() && io::Error::last_os_error().raw_os_error() == Some(libc::EOPNOTSUPP)
+}
+
 /// Like `pwritev2` with `RWF_DSYNC`, which makes only the written bytes durable. `None` as for [`fsync_file`].
+/// [`supports_durable_writes`] must hold for `file`.
 ///
 /// The calling thread does the fsync itself unless `file` has `O_DIRECT`, and already has all of these bytes.
 pub fn write_durably(file: &File, slice: IoSlice<'_>, offset: u64) -> Option<io::Result<usize>> {
+    static HAS_WRITE_FLAGS: OnceLock<bool> = OnceLock::new();
+    if CONTEXT_ID.get().is_none() || !HAS_WRITE_FLAGS.get_or_init(|| probe_write_flags(file)) {
+        return None;
+    }
     let request = Request {
         opcode: IOCB_CMD_PWRITEV,
         write_flags: libc::RWF_DSYNC,
@@ -138,6 +162,7 @@ mod tests {
     fn offloads_only_within_the_call_and_reports_each_result() {
         let file = tempfile::tempfile().unwrap();
         assert!(fsync_file(&file).is_none());
+        assert!(!supports_durable_writes(&File::open("/proc/self/stat").unwrap()));
         run_with_offloaded_fsyncs(|| {
             assert_eq!(write_durably(&file, IoSlice::new(b"vote"), 2).unwrap().unwrap(), 4);
             fsync_file(&file).unwrap().unwrap();
