@@ -116,7 +116,7 @@ One run each, on a third host:
 
 Delegating every fsync, to the thread with the short slice, raised a quiet network's CPU per block from 34 and 39 ms to 44 and 47 ms, hence the
 condition. With it, a hostile network on one core had the same p99, 546 and 547 ms. `io_submit` has the best median, but no better p99, and needs unsafe code and a
-second path for sandboxes that refuse it. It is the next thing to try under the same condition.
+second path for sandboxes that refuse it. It has [since replaced the delegation](fsync-offload.md).
 
 On a disk capped at 3,000 operations a second, with idle cores, every fsync is slow, and delegation only hurt: a healthy network had a p99 of 521 to 742 ms and deposed
 1 to 5 honest leaders in 25 or 30 s, against 473 to 571 ms and 0 to 3 without it. So the slow fsync must now also include 10 ms of waiting for a core.
