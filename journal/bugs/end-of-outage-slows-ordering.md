@@ -1,4 +1,4 @@
-# Open: the end of a beacon outage slows ordering on a saturated core
+# The end of a beacon outage slows ordering on a saturated core
 
 **Found by:** the simulator's measurements of [a backlog's pace](../backlog-pace.md).
 
@@ -22,7 +22,7 @@ honest leaders miss their deadlines. In some seeds the outage also changes the s
 
 The last change was dropped: as many seeds failed as without it, and the median beside a busy neighbor rose to 2.7 s.
 
-**Since [learners](../learners.md):** The 79% case leaves more idle time, and the search for a failing seed was stopped without a result. The case of a busy neighbor remains. There every check takes its time from ordering, so only spreading the checks helps, and that delays the draws.
+**Since [learners](../learners.md):** The 79% case leaves more idle time, and the search for a failing seed was stopped without a result. The case of a busy neighbor remained. There every check takes its time from ordering, so only spreading the checks helps, and that delays the draws.
 With seed 1, whose usual p99 is 281 ms:
 
 | Timeout of a short preview, in windows | p99 | Draws ready after |
@@ -33,4 +33,9 @@ With seed 1, whose usual p99 is 281 ms:
 
 The second row would close this bug, but the first test below requires the draws within 8 s. We have kept that limit.
 
-**Tests:** `the_draws_of_a_short_outage_do_not_wait_for_idle_time`, with 8 seeds. `the_end_of_an_outage_barely_slows_ordering_beside_a_busy_neighbor` is expected to fail.
+**Fix:** The worst second was the first, in which the operators computed the requested rounds at once, beside the newest round's checks. They now [take twice as long for that](../background-bursts.md), and publish their own backlog
+after the preview. [Hints](../beacon-hints.md) make a round's check 44% cheaper, and a backlog's 24%; the simulator's costs have those measured ratios. Seeds 1 to 8 have a p99 of 280 to 339 ms against a usual 260, and the draws take 7.3 s.
+
+Hints alone passed with seed 1, until a shorter usual p99 made 7 of 12 seeds fail again.
+
+**Tests:** `the_end_of_an_outage_barely_slows_ordering_beside_a_busy_neighbor`, and `the_draws_of_a_short_outage_do_not_wait_for_idle_time` with 8 seeds.

@@ -33,11 +33,18 @@ pub const RESERVATION_LEAD_MS: u64 = 400;
 /// The time between requests for a missing partial, and the longest time between timer inputs.
 const RETRY_INTERVAL_MS: u64 = 1_000;
 /// An old round costs the three operators about 6 ms. A producer's draws or a drand client wait for these.
-const REQUEST_PACE: Pace = Pace::new(20, 4);
+const REQUEST_INTERVAL_MS: u64 = 20;
+const REQUEST_BURST_MS: u64 = 80;
+/// A producer requests an outage's rounds while the validators verify the newest one, so their check window bounds the pace.
+const MAX_REQUEST_COUNT_PER_WINDOW: u64 = 25;
 /// Nothing waits for a backlog, and each of its rounds wakes every validator. Only a hostile one asks for old rounds.
 const BACKLOG_PACE: Pace = Pace::new(500, 1);
 /// The copies of the signed rounds that another operator can request.
 const COPY_PACE: Pace = Pace::new(500, 4);
+
+fn get_check_window_ms(committee: &Committee) -> u64 {
+    RoundPolicy::new(committee).compute_check_window(1).as_millis() as u64
+}
 
 pub struct Operator {
     committee: Arc<Committee>,
@@ -83,6 +90,9 @@ impl Operator {
         let outbox = RoundOutbox::new(RoundPolicy::new(&committee), index);
         let due_round = outbox.schedule.get_due_round(now.unix_ms);
         let is_periodic = committee.get_parameters().beacon_mode == BeaconMode::Periodic;
+        let producer_interval_ms =
+            REQUEST_INTERVAL_MS.max(get_check_window_ms(&committee) / MAX_REQUEST_COUNT_PER_WINDOW);
+        let create_pace = |interval_ms| Pace::new(interval_ms, REQUEST_BURST_MS / interval_ms);
         Self {
             exchange: Exchange::new(committee.clone(), index, signer),
             outbox,
@@ -99,8 +109,8 @@ impl Operator {
             committee,
             index,
             // Requests for newer rounds must not starve a draw.
-            producer_requests: RoundQueue::new(REQUEST_PACE, QueueOrder::LowestFirst),
-            http_requests: RoundQueue::new(REQUEST_PACE, QueueOrder::Fifo),
+            producer_requests: RoundQueue::new(create_pace(producer_interval_ms), QueueOrder::LowestFirst),
+            http_requests: RoundQueue::new(create_pace(REQUEST_INTERVAL_MS), QueueOrder::Fifo),
             backlog: RoundQueue::new(BACKLOG_PACE, QueueOrder::HighestFirst),
             backlog_round: Round(0),
             faults: BeaconFaults::default(),

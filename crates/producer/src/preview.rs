@@ -21,7 +21,7 @@ const SHORT_TIMEOUT_FACTOR: f64 = 2.5;
 const SHORT_BURST_WINDOW_COUNT: u32 = 2;
 /// In check windows: the spread without a measurement. It lets the draws of a 30 s outage resolve within 5 s. With a shorter
 /// one, a busy core starts more checks than it finishes, and the voting threads repeat them.
-const INITIAL_SPREAD_FACTOR: f64 = 1.3;
+const INITIAL_SPREAD_FACTOR: f64 = 1.1;
 /// The same for a full preview, whose successors will be measured.
 const INITIAL_FULL_SPREAD_FACTOR: f64 = 1.5;
 /// In median durations of a check: the target spread, at which two checks of 100 overlap. Linux gives each runnable

@@ -4,13 +4,15 @@ use std::collections::BTreeSet;
 
 use wildgate_types::{BlsSignature, OperatorIndex, Peer, Round};
 
-use super::Operator;
+use super::{Operator, get_check_window_ms};
 use crate::Now;
 use crate::exchange::{MAX_PENDING_ROUND_COUNT, PartialOutcome};
 use crate::outbox::Recipient;
 
 /// A backlog waits this long after it has formed and after a producer's request for an old round, so draws go first.
 const BACKLOG_DELAY_MS: u64 = 5_000;
+/// After such a request it also waits for this many check windows, in which the validators verify a short outage's rounds.
+const PREVIEW_WINDOW_COUNT: u64 = 8;
 
 impl Operator {
     /// Another operator receives a partial signature, and anyone else an attestation. A round that is
@@ -31,7 +33,8 @@ impl Operator {
             Recipient::Peer(Peer::Operator(operator)) => return self.send_partial(unix_ms, operator, round),
             Recipient::Peer(Peer::Producer(_)) => {
                 if round.get_next() < self.last_round {
-                    self.backlog.delay_rounds(unix_ms, BACKLOG_DELAY_MS);
+                    let preview_ms = PREVIEW_WINDOW_COUNT * get_check_window_ms(&self.committee);
+                    self.backlog.delay_rounds(unix_ms, BACKLOG_DELAY_MS.max(preview_ms));
                 }
                 &mut self.producer_requests
             }

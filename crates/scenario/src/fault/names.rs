@@ -68,7 +68,7 @@ pub enum FaultType {
     /// `"leader_source": "rotation"`. Writes continue.
     ///
     /// At the end the operators publish the current round. They publish the newest 128 missed rounds 5 s
-    /// after the rounds that draws wait for, two a second. With `release_backlog = false` they publish no
+    /// after the rounds that draws wait for (up to 8 s in large networks), two a second. With `release_backlog = false` they publish no
     /// missed round, but answer requests for them. On two machines without a seed, an operator outside the
     /// fault still serves new rounds.
     #[value(alias = "beacon-stall")]
