@@ -7,8 +7,11 @@ use crate::Transport;
 
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(30);
+/// A random factor of each interval. A sample costs a system call per connection, and nodes that start together would
+/// otherwise all take theirs during the same block.
+const SAMPLE_INTERVAL_SPREAD: std::ops::Range<f64> = 0.5..1.0;
 
-/// Measures at doubling intervals, since the round trip time rarely changes.
+/// Measures at growing intervals, since the round trip time rarely changes.
 #[derive(Default)]
 pub struct RoundTripSampler {
     next_sample_time: Duration,
@@ -17,10 +20,16 @@ pub struct RoundTripSampler {
 impl RoundTripSampler {
     /// `now` is the time since the node's start. Returns `None` if no sample is due.
     pub fn poll_sample(&mut self, now: Duration, transport: &Transport) -> Option<Duration> {
-        (now >= self.next_sample_time).then(|| {
-            self.next_sample_time = now + now.clamp(MIN_SAMPLE_INTERVAL, MAX_SAMPLE_INTERVAL);
-            transport.measure_round_trip()
-        })
+        self.poll_timer(now).then(|| transport.measure_round_trip())
+    }
+
+    fn poll_timer(&mut self, now: Duration) -> bool {
+        let is_due = now >= self.next_sample_time;
+        if is_due {
+            let interval = (2 * now).clamp(MIN_SAMPLE_INTERVAL, MAX_SAMPLE_INTERVAL);
+            self.next_sample_time = now + interval.mul_f64(rand::random_range(SAMPLE_INTERVAL_SPREAD));
+        }
+        is_due
     }
 }
 
@@ -167,6 +176,21 @@ pub(crate) fn combine_round_trips(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn nodes_that_start_together_sample_at_different_times() {
+        let mut samplers = Vec::from_iter((0..100).map(|_| RoundTripSampler::default()));
+        let count_samples = |time_ms| {
+            samplers
+                .iter_mut()
+                .map(|sampler| usize::from(sampler.poll_timer(Duration::from_millis(time_ms))))
+                .sum()
+        };
+        let counts: Vec<usize> = (0..60_000).step_by(20).map(count_samples).collect();
+        assert_eq!(counts[0], 100);
+        assert!(counts[1..].iter().all(|&count| count < 30), "counts is {counts:?}");
+        assert!((400..=1_000).contains(&counts.iter().sum::<usize>()));
+    }
 
     #[test]
     fn distant_minority_does_not_set_the_round_trip() {
