@@ -18,6 +18,8 @@ use crate::timers::Timer;
 const MAX_SPREAD_BLOCK_COUNT: u64 = 16;
 /// The last part of the no-commit timeout, over which the validators spread the checks that it causes.
 const TIMEOUT_SPREAD_FRACTION: f64 = 0.3;
+/// Bounds the lag of the committed height. With it, the first periodic check comes after an epoch of 80 ms blocks.
+const MAX_EXTENSION: Duration = Duration::from_millis(2_500);
 
 /// The blocks over which the validators spread their checks of the commit that ends an epoch.
 pub(crate) fn count_spread_blocks(committee: &Committee) -> u64 {
@@ -41,16 +43,26 @@ fn is_height_due(context: &Context, certificates: &Certificates, vote: &VoteData
         || vote.height.0 + spread_count > height_limit + offset
 }
 
+/// One block interval for each height that a check would commit, up to `max_count`. It postpones both the periodic check
+/// and the no-commit timeout, so that a leader at full rate causes only the check at its epoch's end.
+pub(crate) fn compute_extension(context: &Context, certificates: &Certificates, max_count: u32) -> Duration {
+    let height = certificates.get_highest_vote().get_committed_height().unwrap_or_default();
+    let height_count = height.0.saturating_sub(certificates.get_chain().get_height().0).min(max_count.into());
+    (context.timing.get_min_block_interval().saturating_mul(height_count as u32)).min(MAX_EXTENSION)
+}
+
 pub(crate) struct CommitChecks {
     /// Of the latest commit or scheduled check. A change of view does not reset it, since all validators share that time.
     last_check_time: Duration,
     /// Of the check that a height has made due. It follows the vote, so that it delays none.
     due_time: Option<Duration>,
+    /// The longest since `last_check_time`, so that a new view's first certificate makes no check due.
+    extension: Duration,
 }
 
 impl CommitChecks {
     pub fn new(now: Duration) -> Self {
-        Self { last_check_time: now, due_time: None }
+        Self { last_check_time: now, due_time: None, extension: Duration::ZERO }
     }
 
     /// A commit of any cause replaces the next check.
@@ -64,6 +76,7 @@ impl CommitChecks {
         certificates: &mut Certificates,
         effects: &mut Effects,
     ) {
+        self.extension = self.extension.max(compute_extension(context, certificates, u32::MAX));
         let deferred = certificates.get_safety().get_highest_deferred();
         if deferred.is_some_and(|deferred| is_height_due(context, certificates, &deferred.vote)) {
             self.due_time.get_or_insert(context.now + context.timing.get_min_block_interval() / 2);
@@ -78,7 +91,9 @@ impl CommitChecks {
     fn get_check_time(&self, context: &Context) -> Duration {
         let factor = 1.0 - TIMEOUT_SPREAD_FRACTION * (1.0 - get_spread_fraction(context));
         // A probe that lowers the present timeout would make all checks within the difference due at once.
-        let periodic_time = self.last_check_time + context.timing.get_min_no_commit_timeout().mul_f64(factor);
+        let periodic_time = self.last_check_time
+            + context.timing.get_min_no_commit_timeout().mul_f64(factor)
+            + self.extension;
         self.due_time.map_or(periodic_time, |time| time.min(periodic_time))
     }
 }

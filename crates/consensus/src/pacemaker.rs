@@ -12,6 +12,7 @@ use wildgate_types::{
 
 use crate::certificates::Certificates;
 use crate::collector::ShareCollector;
+use crate::commit_checks::compute_extension;
 use crate::context::Context;
 use crate::effects::{Effects, Volatile};
 use crate::interface::{Event, TimeoutCause, Violation};
@@ -32,6 +33,8 @@ pub(crate) struct Pacemaker {
     epoch_age: Duration,
     /// The view's start or its last commit.
     progress_time: Duration,
+    /// Of the no-commit timeout: the longest since then for the view's own heights.
+    extension: Duration,
     /// The epoch's earlier views that ended after this validator's no-commit timeout. The others do not show that the
     /// timeout is too short: a producer ends view after view while it spans a partition.
     expired_view_count: u32,
@@ -81,7 +84,7 @@ impl Pacemaker {
 
     /// A certificate of this view has committed a block.
     pub fn record_commit(&mut self, now: Duration) {
-        (self.progress_time, self.has_proposal) = (now, true);
+        (self.progress_time, self.extension, self.has_proposal) = (now, Duration::ZERO, true);
     }
 
     /// Whether the view has lasted as long as the other producers require. Their probes also postpone the no-commit timeout,
@@ -97,7 +100,7 @@ impl Pacemaker {
 
     /// When this validator times out unless there is a commit, and why.
     pub fn get_deadline(&self, context: &Context) -> (Duration, TimeoutCause) {
-        let timeout = context.timing.compute_no_commit_timeout(self.expired_view_count);
+        let timeout = context.timing.compute_no_commit_timeout(self.expired_view_count) + self.extension;
         match self.forced_cause {
             Some(cause) => (Duration::ZERO, cause),
             None => (self.progress_time + timeout, TimeoutCause::NoCommit),
@@ -144,6 +147,10 @@ impl Pacemaker {
         first_producer: Option<ProducerId>,
         effects: &mut Effects,
     ) {
+        let rank = certificates.get_highest_vote().rank;
+        if rank.view == context.view {
+            self.extension = self.extension.max(compute_extension(context, certificates, rank.step));
+        }
         let (deadline, cause) = self.get_deadline(context);
         let is_overdue = effects.timers.poll_timer(Timer::NoCommit, deadline);
         let own_signature = is_overdue.then(|| self.sign_timeout(context, certificates, effects));

@@ -49,6 +49,31 @@ fn no_message_of_the_leader_postpones_the_timeout_without_a_commit() {
 }
 
 #[test]
+fn deferred_heights_postpone_the_commit_check() {
+    let mut fixture = Fixture::new(Setup { epoch_length: 100, ..Setup::new(10, 9) });
+    // These blocks take 3.5 s, which exceeds the shortest no-commit timeout.
+    for _ in 0..70 {
+        fixture.propose_block(false);
+        fixture.run_for(INTERVAL * 3 / 2);
+    }
+    assert_eq!(fixture.replica.get_chain().get_height().0, 0);
+    fixture.run_for(3 * SECOND);
+    assert_eq!((fixture.replica.get_chain().get_height().0, fixture.find_timeout_cause()), (68, None));
+}
+
+#[test]
+fn forged_certificate_adds_one_block_interval_to_the_timeout() {
+    let mut fixture = Fixture::new(Setup { epoch_length: 100, ..Setup::new(10, 9) });
+    let (deadline, _) = fixture.replica.get_view_deadline();
+    for _ in 0..12 {
+        fixture.propose_block(false);
+        fixture.certificate.aggregate.signature = Default::default();
+    }
+    assert_eq!(fixture.replica.get_view_deadline().0, deadline + 10 * INTERVAL);
+    assert!(wait_for_timeout(&mut fixture) <= 3 * SECOND + 6 * INTERVAL);
+}
+
+#[test]
 fn base_timeout_of_a_probe_extends_the_timeout_until_it_expires() {
     let mut fixture = Fixture::start_replica(10, 9);
     fixture.deliver_probe(0, 2 * SECOND, None);
