@@ -11,7 +11,7 @@ use crate::curve::{Fq12, G1Affine, G2Affine, G2Prepared, PairingConfig};
 use crate::final_exponent::{CyclotomicGroup, apply_final_exponent};
 use crate::tower::{Fq12Coefficients, split_complex};
 
-static NEGATED_GENERATOR_LINES: LazyLock<G2Prepared> = LazyLock::new(|| (-G2Affine::generator()).into());
+pub static NEGATED_GENERATOR_LINES: LazyLock<G2Prepared> = LazyLock::new(|| (-G2Affine::generator()).into());
 
 #[derive(Clone, Copy)]
 struct ScalarGroup;

@@ -1,5 +1,6 @@
 //! The Miller loop of the optimal ate pairing. Each half of a vector belongs to one pair, and all pairs share one product.
 
+use ark_ec::AffineRepr;
 use ark_ec::bn::BnConfig;
 use ark_ec::short_weierstrass::SWCurveConfig;
 use ark_ff::Field;
@@ -7,7 +8,7 @@ use ark_ff::Field;
 use super::lanes::Lanes;
 use super::tower::Fq12Lanes;
 use crate::curve::{Fq2, Fq12, G1Affine, G2Affine, G2Config, PairingConfig};
-use crate::pairing::list_frobenius_images;
+use crate::pairing::{NEGATED_GENERATOR_LINES, list_frobenius_images};
 
 /// Up to two pairs. The formulas are those of [`crate::vector`]. Each step returns its lines at the G1 points, for
 /// [`Fq12Lanes::multiply_by_line`].
@@ -81,12 +82,29 @@ impl Pairs {
 /// The value of the Miller loops, before the final exponentiation.
 #[target_feature(enable = "avx2,fma")]
 pub fn compute_miller_product(pairs: &[(G1Affine, G2Affine)]) -> Fq12 {
+    // The generator's stored lines cost a fifth of a vector of its own.
+    let (pairs, mut stored_lines) = match pairs.split_last() {
+        Some((&(G1Affine { x, y, .. }, key), others))
+            if others.len() % 2 == 0 && key == -G2Affine::generator() =>
+        {
+            (others, Some((Lanes::from_elements(&[y, y, x, x]), NEGATED_GENERATOR_LINES.ell_coeffs.iter())))
+        }
+        _ => (pairs, None),
+    };
     let mut groups: Vec<_> = pairs.chunks(2).map(|pairs| Pairs::new(pairs)).collect();
     let mut product = Fq12Lanes::from_element(Fq12::ONE);
     let mut run_step = |product: &mut Fq12Lanes, compute_lines: &dyn Fn(&mut Pairs) -> [Lanes; 3]| {
         for group in &mut groups {
             let lines = compute_lines(group);
-            (0..group.pair_count).for_each(|half| *product = product.multiply_by_line(&lines, half));
+            for half in 0..group.pair_count {
+                *product = product.multiply_by_line(lines.each_ref().map(|lanes| (lanes, half)));
+            }
+        }
+        if let Some((point, lines)) = &mut stored_lines {
+            let &(first, second, third) = lines.next().expect("arkworks has one line per step");
+            let scaled = Lanes::from_complex([first, second]).multiply_lanes(point);
+            let constant = Lanes::from_elements(&[third.c0, third.c1]);
+            *product = product.multiply_by_line([(&scaled, 0), (&scaled, 1), (&constant, 0)]);
         }
     };
     for &digit in PairingConfig::ATE_LOOP_COUNT.iter().rev().skip(1) {

@@ -85,8 +85,13 @@ fn check_tower(a: Fq12, b: Fq12) -> Result<(), TestCaseError> {
     let (mut line_product, line) = (a, [b.c0.c0, b.c1.c0, b.c1.c1]);
     line_product.mul_by_034(&line[0], &line[1], &line[2]);
     let line = line.map(|coefficient| Lanes::from_complex([Fq2::ONE, coefficient]));
-    let actual =
-        [x, x.multiply_element(&y), x.square_element(), x.multiply_by_line(&line, 1), x.square_cyclotomic()];
+    let actual = [
+        x,
+        x.multiply_element(&y),
+        x.square_element(),
+        x.multiply_by_line(line.each_ref().map(|lanes| (lanes, 1))),
+        x.square_cyclotomic(),
+    ];
     let expected = [a, a * b, a.square(), line_product, a.cyclotomic_square()];
     prop_assert_eq!(actual.map(|element| element.extract_element()), expected);
     Ok(())
@@ -146,12 +151,13 @@ proptest! {
     }
 
     #[test]
-    fn pairings_match(scalars in prop::collection::vec([1..=u128::MAX, 1..=u128::MAX], 0..6)) {
+    fn pairings_match(scalars in prop::collection::vec([1..=u128::MAX, 1..=u128::MAX], 0..6), has_generator: bool) {
         let Some(unit) = detect_or_report_skip() else { return Ok(()) };
         let create_pair = |[first, second]: [Fr; 2]| {
             ((G1Affine::generator() * first).into_affine(), (G2Affine::generator() * second).into_affine())
         };
-        let pairs: Vec<_> = scalars.iter().map(|scalars| create_pair(scalars.map(Fr::from))).collect();
+        let mut pairs: Vec<_> = scalars.iter().map(|scalars| create_pair(scalars.map(Fr::from))).collect();
+        pairs.extend(has_generator.then(|| create_pair([Fr::from(7), -Fr::ONE])));
         prop_assert_eq!(unit.compute_pairings(&pairs), compute_portable_pairings(&pairs));
     }
 }

@@ -137,12 +137,15 @@ impl Fq12Lanes {
         Self([sum_multiples(first), sum_multiples(second), sum_multiples(third)])
     }
 
-    /// The given `half` of `line` has the coefficients of 1, `w` and `w^3`, each a sum of at most 2 reduced values.
+    /// `line` has the coefficients of 1, `w` and `w^3`, each as a vector and its half, and each a sum of at most 2 reduced values.
     #[inline(never)]
     #[target_feature(enable = "avx2,fma")]
-    pub fn multiply_by_line(&self, [first, second, third]: &[Lanes; 3], half: usize) -> Self {
-        let line =
-            [(0, first), (1, second), (3, third)].map(|(power, lanes)| Coefficient { power, lanes, half });
+    pub fn multiply_by_line(&self, [first, second, third]: [(&Lanes, usize); 3]) -> Self {
+        let line = [(0, first), (1, second), (3, third)].map(|(power, (lanes, half))| Coefficient {
+            power,
+            lanes,
+            half,
+        });
         self.multiply_by_terms([line; 3])
     }
 
