@@ -31,7 +31,7 @@ Per block of `hostile`, the voting threads made 108 polls, 76 fsyncs and 287 con
 
 | Change | Own gain |
 |---|---|
-| [BN254 with AVX2](curve-in-doubles.md) | In a network: the leader's sum takes 12 to 32% less, its check 9 to 21%, and a vote's signature 3 to 6%. |
+| [BN254 with AVX2](curve-in-doubles.md) | In six pairs of networks on the same cores: the leader's sum takes 3 to 32% less, and its check 9 to 26%. A vote's signature took 18, 6, 4 and 3% less, and 1 and 12% more. |
 | Each uncommitted height adds a block interval to the no-commit timeout and to the periodic check, up to 2.5 s | A voter at full rate checks once per epoch of up to about 80 ms blocks, instead of twice. With AVX2, the scheduled checks of `game` on one core fell from 875, 911 and 916 samples to 352, 359 and 334. |
 | The intervals between samples of the round trip have a random factor | All validators had made their 100 system calls in the same block, at 1, 2, 4, 8 s and so on: about 11 ms in one sampled case. Not timed alone. |
 
@@ -40,11 +40,13 @@ The first two together, in a build without the limit of 2.5 s and without the ge
 | ms per block | Before | After |
 |---|---|---|
 | Healthy at 82 ms and 5,000 records/s, both builds on the same two cores, on tmpfs | 30.2, 29.2, 31.1 | 27.0, 26.2, 29.0 |
+| The same with the final build, which has all three | 30.1, 30.7, 31.3 | 27.3, 28.1, 31.2 |
 | `game` for 30 s on one core each, side by side, seeds 84 to 86 | 49.0, 51.3, 56.7 | 47.8, 47.3, 55.9 |
 | The same: p99 (ms); leader turns | 795, 682, 2,282; 9, 8, 9 | 1,110, 633, 1,493; 10, 8, 7 |
 
 In the `game` runs the host left no reserve, so they show no gain in the p99. On those separate cores the vote's signature was not faster either: 1,227, 1,094 and 1,105 samples against 1,078, 1,022 and 909, with up to 7% more blocks.
-It gains far less in a network than in a loop. Whether cold caches or the vector units' other thread cause that is not known.
+It gains far less in a network than in a loop. Whether cold caches or the vector units' other thread cause that is not known. It is kept for its gain in a loop and in the better pairs.
+If a quiet machine shows none, remove `avx2/multiplication.rs`.
 
 **The extension** counts only heights that a check would commit, and for the timeout only those of the current view. So it lengthens no view without certificates. A leader that forges them keeps
 a view up to 2.5 s longer, if no producer deposes it. The first version had no limit but the 80 deferred heights. At an interval of 120 ms the committed height then lagged by nearly 10 s, which a test noticed.

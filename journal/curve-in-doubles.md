@@ -30,7 +30,7 @@ In µs, the best of six alternating runs of `unit_costs` on a Zen 4 core whose o
 | One certificate | 560 | 362 | 310 |
 | Two certificates | 787 | 466 | 421 |
 
-[In a network](cpu-by-cause.md#changes) the gains are smaller, and that of a vote is only 3 to 6%. A signature without a hint is unchanged, because its doublings form one chain.
+[In a network](cpu-by-cause.md#changes) the gains are smaller, and that of a vote is within the noise. A signature without a hint is unchanged, because its doublings form one chain.
 
 ## What failed
 
