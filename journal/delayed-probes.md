@@ -47,7 +47,7 @@ In seed 1 that gives the same figures as `bursts_behind_two_probes_keep_the_boun
 
 ## The end of a beacon outage beside a busy neighbor
 
-`the_end_of_an_outage_barely_slows_ordering_beside_a_busy_neighbor` allows 1.5 times the usual p99. The delay lowers that usual p99, and not the one after the outage, so three of six seeds exceed the ratio instead of one.
+`the_end_of_an_outage_barely_slows_ordering_beside_a_busy_neighbor` allows 1.5 times the usual p99. The delay lowered that usual p99, and not the one after the outage, so three of six seeds exceeded the ratio instead of one, until [the operators paced their backlog](bugs/end-of-outage-slows-ordering.md).
 
 | p99 of seeds 1 to 6 (ms) | Usual | After the outage |
 |---|---|---|
