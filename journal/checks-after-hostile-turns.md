@@ -68,8 +68,21 @@ Alternating runs of 20 s on 4 cores, with seeds 2 to 4. The new build has the fi
 
 `invalid_signatures` has fewer turns because honest leaders keep theirs. **`split_views` shows no gain.** In its run with 237 ms, ordinary blocks were twice as slow for the first 6 s.
 
+The same seeds ran later with all changes, not alternately. That build also has AVX2 code, hints for beacon checks, and the commit "Let a probe wait for the time that the leader gets after it".
+
+| Behavior | p99 (ms) | Slowest (ms) | Turns | Honest leaders deposed |
+|---|---|---|---|---|
+| `hide_block` | 72, 96, 84 | 155, 278, 152 | 23, 28, 19 | 0, 1, 0 |
+| `invalid_signatures` | 132, 167, 91 | 247, 263, 142 | 25, 33, 25 | 2, 3, 0 |
+| `split_views` | 138, 171, 112 | 230, 323, 179 | 21, 27, 20 | 0 |
+
+**That is worse for `invalid_signatures` than the first commit,** and a second run of seed 3 had a p99 of 333 ms and 3 deposed. A build between the two had 72, 90 and 115 ms, with 0, 0 and 1 deposed. It lacked the change to the probes,
+and did not yet count the senders in the reserve as unproven or prefer unproven recent signers. Which of those matters was not isolated. The one traced deposition followed checks of a certificate by nearly all voters.
+
+- **Validators that start `invalid_signatures` after 4 s** got 9 and 6 honest leaders deposed with the first commit, and 1 and 2 with all changes. The p99 was 368 and 341 ms, against 191 and 349.
+- **An idle `hostile` network** on one core took 0.24, 0.24 and 0.20 cores before, and 0.22, 0.22 and 0.19 with that last build, side by side. The first commit alone showed no gain.
 - **Several behaviors, on 4 cores:** the slowest request took 182 and 237 ms in a minute of `game` with readers, and 210 ms in 40 s of `combined`. That is with `bench`; the outside client that had seen 0.6 to 0.8 s was not run.
-- **`game` on one core shows no gain.** Side by side, seeds 84 to 86 had a p99 of 517, 239 and 285 ms before, and 467, 249 and 670 ms after. Its incidents had few such checks: the core is saturated while beacon rounds are verified.
+- **`game` on one core shows no gain** from the first commit. Side by side, seeds 84 to 86 had a p99 of 517, 239 and 285 ms before, and 467, 249 and 670 ms after. Its incidents had few such checks: the core is saturated while beacon rounds are verified.
 - **On one core,** a successor of `hide_block` needed 82 to 313 ms instead of 348 to 692, in one pair of runs. Both then stalled for seconds at the same time, with nothing running, so their p99s say nothing.
 
 ## Not built
@@ -86,6 +99,6 @@ Alternating runs of 20 s on 4 cores, with seeds 2 to 4. The new build has the fi
 - **A forged certificate above the successor's parent costs every voter one check.** It binds like a lock until the voter itself has found it invalid. The successor then needs 60 to 70 ms.
 - **One honest voter that is locked on a hidden block** makes 65 validators fetch that block and verify its certificate. The successor needs 55 to 75 ms.
 - **`split_views` is bound by the deadline.** Its leader commits 44 blocks, which earns the whole slack, and then stops. That costs 107 ms before the successor's 30.
-- **Finding 33 invalid shares among 100 takes about 90 checks,** which is the bound for any search whose checks give one bit. The first leader after such a change is deposed, and the producer makes the same search once.
+- **Finding 33 invalid shares among 100 takes about 90 checks,** which is the bound for any search whose checks give one bit. The first leaders after such a change are deposed, and the producer makes the same search once.
   A coalition with valid timeouts and invalid votes can repeat that for several leaders in a row.
 - **Bursts of ignored messages** cost wake-ups in the transport and no check, so none of this changes them. They still depose honest leaders in the simulator.
