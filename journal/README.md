@@ -64,6 +64,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [cpu-by-cause](cpu-by-cause.md): The validators' CPU time without AVX-512 by cause, and the periodic commit checks
 - [sandboxes](sandboxes.md): Running under gVisor and with inherited process state
 - [fsync-method](fsync-method.md): How a vote is made durable
+- [fsync-offload](fsync-offload.md): Fsyncs in the kernel's workers, for 32 networks on one disk
 - [allocator](allocator.md): The allocator and the release profile
 - [peer-connections](peer-connections.md): Connecting 4,950 pairs of validators cheaply
 - [peer-rate-limits](peer-rate-limits.md): Bounding what one peer can cost a node
@@ -90,6 +91,8 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 
 - [cutoffs-from-operators](cutoffs-from-operators.md): The `late` flag from the operators' own logs
 - [beacon-check-cost](beacon-check-cost.md): Where a round's check spends its time, and the BLS12-381 pairing with AVX-512 IFMA
+- [beacon-hints](beacon-hints.md): A witness that replaces the final exponentiation in a round's check
+- [background-bursts](background-bursts.md): What the end of an outage, sealing and old draws cost on one core
 - [backlog-pace](backlog-pace.md): Draining a beacon backlog as fast as idle CPU time allows
 - [beacon-load](beacon-load.md): Keeping backlogs, floods and each round's checks off the voting path
 - [trust-in-signed-rounds](trust-in-signed-rounds.md): When an operator trusts its file, and the wrong flags that no design removes
@@ -150,6 +153,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [launch-on-many-machines](launch-on-many-machines.md): What made such a launch quadratic
 - [where-the-time-goes-on-many-machines](where-the-time-goes-on-many-machines.md): Runs on 10 to 125 one-core machines, phase by phase
 - [failed-turns-on-many-machines](failed-turns-on-many-machines.md): 1,000 validators on up to 498 machines, 20 networks at once, and what sets their p99
+- [leaders-of-a-thousand](leaders-of-a-thousand.md): What fills a new leader of 1,000 validators, and what a fault command costs on hundreds of machines
 
 ## Testing an app
 
