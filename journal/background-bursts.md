@@ -26,6 +26,9 @@ With the first three changes, and the votes' code for AVX2, which was not separa
 | Hostile turns of all turns | 3 of 13, 4 of 19, 8 of 19 | 2 of 13, 4 of 18, 8 of 18 |
 | The draws' p99 (s) | 44.4, 42.0, 42.1 | 42.5, 42.0, 39.4 |
 
+With all changes and the day's other work, on a shared disk and without logs, seeds 84, 84, 2 and 3 had a p99 of 389, 937, 413 and 1,487 ms. Their worst 5 s after the outage had 287, 283, 493 and 377 ms.
+The two slow runs had their worst windows before or during the outage, and were not traced.
+
 ## What failed
 
 Each had one or two runs. In some, four load generators shared a core and fell behind, so only the quorum's time counts.
@@ -41,7 +44,7 @@ Each had one or two runs. In some, four load generators shared a core and fell b
 
 ## What stands in the way
 
-- **A change of the leader still saturates the core for about a second.** The background work then adds to it, and probes follow. Most `game` runs still have a window of 5 s above 500 ms after the outage.
+- **A change of the leader still saturates the core for about a second.** The background work then adds to it, and probes follow. Two of those four runs still have a window of 5 s above 300 ms after the outage.
 - **Sealing takes about 25 ms per validator and segment,** or 6% of the core. Over half is in the kernel, and no function has more than a tenth. With idle time it adds under 1 ms to a quorum.
 - **The launch has two rounds in its first second of load:** the gateway's preview of the first, and the second's window. With the preparation of the key they take 170 ms, and some runs have their worst window there.
 - **In one traced block all voters checked an entry on arrival,** in 50 ms. Probably the operators were late, and the gateway took the round for one that had had its window.
