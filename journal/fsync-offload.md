@@ -37,8 +37,19 @@ Those were records that need no fsync, such as a learner's commit. The next vote
 | | All three, valid for 8 times | 82 | 4.8 | 673; 1,392 | 237 |
 | | Before | 41 | 1.6 | 1,935; 4,054 | 95 |
 
-A measurement is now valid for at least 400 ms, which is 8 times a typical fsync here. That exact rule was not timed. Change 3 does not move the whole run's p99, which is that of the first seconds, but lowers the later windows' from 1,010 to 1,150 ms to 690 to 850 ms.
+A measurement is now valid for at least 400 ms, which is 8 times a typical fsync here. Change 3 does not move the whole run's p99, which is that of the first seconds, but lowers the later windows' from 1,010 to 1,150 ms to 690 to 850 ms.
 Change 2 was not timed alone. It cut the buffered writes from 0.65 to 0.1 per fsync.
+
+The result, in runs of 30 s in this order on one quiet host. The later build also has the other changes of that day.
+
+| Build | Host wait (s) | Blocks/s | Median p50; p99; the worst network's p99 (ms) | Turns | Honest leaders deposed |
+|---|---|---|---|---|---|
+| After, as the machine's first run | 10 | 4.3 | 727; 2,238; 4,440 | 196 | 65 |
+| After | 2 | 5.4 | 592; 1,558; 2,685 | 234 | 60 |
+| Before | 2 | 2.1 | 1,535; 2,773; 7,049 | 113 | 19 |
+| After | 13 | 4.4 | 751; 1,678; 2,726 | 191 | 55 |
+| Before | 1 | 2.1 | 1,458; 2,617; 4,596 | 131 | 16 |
+| After | 2 | 4.6 | 696; 1,456; 2,634 | 243 | 67 |
 
 One network, before and with changes 1 and 2, on a machine that was also compiling:
 
@@ -69,4 +80,5 @@ The costs: 100 validators take up to 10 MiB more, and a follower's exit waits fo
 
 - **The disk.** It reaches 18,000 fsyncs and 480 MB a second, with 85% of the cores busy. That is 5.4 blocks a second, and a receipt takes over three blocks. A vote spent 86 ms on the disk and 15 ms waiting for a core, at 3.7 blocks a second.
 - **The first 4 s** have a p99 of 1.2 to 2 s, while the later networks still launch and the generators open their connections.
-- **Fresh memory of a virtual machine.** A machine's first run had a median p99 of 6 to 12 s with or without these changes. `clear_page_erms` had 17% of its samples, and under 1% in a later run. Each waiting request needs a connection, so a backlog touches more memory.
+- **Fresh memory of a virtual machine.** In five of six series with results, a machine's first run had a median p99 of 6 to 12 s, with or without these changes. `clear_page_erms` had 17% of its samples, and under 1% in a later run. Each waiting request needs a connection, so a backlog touches more memory.
+- **Honest leaders are deposed** in over a quarter of the turns, against a seventh before. The cause was not isolated; it was as frequent without change 3.
