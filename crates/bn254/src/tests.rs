@@ -213,6 +213,21 @@ fn identity_is_neither_a_signature_nor_a_key() {
 }
 
 #[test]
+fn sum_of_shares_verifies_with_the_sum_of_their_keys() {
+    let statements: Vec<_> = (1..=17).map(|seed| create_statement(seed, b"message")).collect();
+    let shares: Vec<_> = statements.iter().map(|statement| statement.signature.encode_bytes()).collect();
+    let key_set = KeySet::new(statements.iter().map(|statement| statement.key).collect());
+    for share_count in 1..=shares.len() {
+        let signature = Signature::aggregate_shares(&shares[..share_count]).unwrap();
+        let results = [share_count, share_count % shares.len() + 1].map(|key_count| {
+            let key = key_set.sum_keys(|index| index < key_count).unwrap();
+            verify_statements(&[Statement { key, message: b"message", signature }], DST)
+        });
+        assert_eq!(results, [true, false], "share_count is {share_count}");
+    }
+}
+
+#[test]
 fn sum_of_keys_does_not_depend_on_the_earlier_sums() {
     let keys: Vec<_> = (1..=7).map(|seed| create_key(seed).derive_public_key()).collect();
     let key_set = KeySet::new(keys.clone());
@@ -247,4 +262,20 @@ fn invalid_signatures_do_not_cancel_in_one_check() {
         }
         assert!(!verify_statements(&statements, DST));
     }
+}
+
+/// A process selects its code once, so a CPU with AVX-512 reaches the callers of the AVX2 code only in a child process.
+#[test]
+fn public_functions_pass_their_tests_without_avx512() {
+    let test_names = [
+        "tests::signature_is_the_hashed_point_times_the_key",
+        "tests::no_altered_bit_of_a_signature_or_key_verifies",
+        "tests::invalid_signatures_do_not_cancel_in_one_check",
+        "tests::sum_of_shares_verifies_with_the_sum_of_their_keys",
+    ];
+    let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+    let output =
+        command.env("WILDGATE_DISABLE_AVX512", "1").arg("--exact").args(test_names).output().unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(report.contains(&format!("ok. {} passed", test_names.len())), "the child's report is {report}");
 }
