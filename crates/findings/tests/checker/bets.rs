@@ -624,3 +624,43 @@ fn key_with_few_draws_and_endless_bets_takes_bounded_memory_and_keeps_every_find
     assert!(checker.count_retained_items() < 100_000, "the count is {}", checker.count_retained_items());
     assert_eq!(checker.list_findings(None, true).0.suspected_counts, [(BetAfterDraw, 101)].into());
 }
+
+/// All refused writes share one record, so an expiry removes some ids of its hash and keeps another.
+#[test]
+fn refused_bet_explains_an_equal_one_until_its_own_write_expires() {
+    for (is_retried, level) in [(false, Proven), (true, Suspected)] {
+        let mut trace = Trace::new();
+        trace.has_periodic_rounds = false;
+        trace.refuse_records(Some("bet"), &create_bets(&[0]));
+        (1..=2_000).for_each(|amount| trace.refuse_records(None, &create_bets(&[0, amount])));
+        trace.advance_time(40_000);
+        is_retried.then(|| trace.refuse_records(Some("bet"), &create_bets(&[0])));
+        trace.advance_time(30_000);
+        trace.save_record(create_draw("a", 2));
+        trace.advance_time(100);
+        trace.save_records(Some("new key"), &create_bets(&[0]));
+        assert_eq!(trace.exit_app(), list_late_bet(Some(level)), "is_retried={is_retried}");
+    }
+}
+
+#[test]
+fn refusals_retain_nothing_once_their_writes_are_saved_or_have_expired() {
+    let writes = Vec::from_iter((1..=2_000).map(|amount| (amount.to_string(), create_bets(&[0, amount]))));
+    let count_items = |is_refused: bool, is_saved: bool, duration_ms| {
+        let mut trace = Trace::new();
+        trace.operation = Some("stake");
+        for (key, records) in &writes {
+            is_refused.then(|| trace.refuse_records(Some(key), records));
+            is_saved.then(|| trace.save_records(Some(key), records));
+        }
+        trace.advance_time(duration_ms);
+        trace.add_entry(Node::Supervisor, Event::AppExit);
+        let mut checker = wildgate_findings::Checker::new(trace.settings.clone(), 1);
+        trace.entries.drain(..).for_each(|entry| checker.push_entry(entry));
+        checker.advance_watermark(trace.now_us);
+        checker.count_retained_items()
+    };
+    assert!(count_items(true, false, 50_000) > 2 * writes.len());
+    assert_eq!(count_items(true, false, 70_000), count_items(false, false, 70_000));
+    assert_eq!(count_items(true, true, 3_000), count_items(false, true, 3_000));
+}
