@@ -6,13 +6,16 @@ use std::time::Instant;
 
 use crate::identity::ShortHash;
 
+/// No window ends early while fewer are open.
 const MAX_WRITE_COUNT: usize = 400_000;
+/// The insertions that a pruning near the limit leaves room for.
+const MIN_PRUNING_INTERVAL: usize = MAX_WRITE_COUNT / 8;
 const MIN_PRUNED_WRITE_COUNT: usize = 1_000;
 
 /// By the hash of a write's idempotency key, or of its records.
 pub(crate) struct WindowMap<Window> {
     windows: HashMap<ShortHash, Window>,
-    /// After the last pruning. The next one follows at twice this, so its cost per insertion is constant.
+    /// After the last pruning. The next one follows at twice this or after `MIN_PRUNING_INTERVAL`, so its cost per insertion is constant.
     kept_count: usize,
 }
 
@@ -41,7 +44,8 @@ impl<Window> WindowMap<Window> {
         hash: ShortHash,
         get_expiry: impl Fn(&Window) -> Option<Instant>,
     ) -> Entry<'_, ShortHash, Window> {
-        if self.windows.len() >= (2 * self.kept_count).clamp(MIN_PRUNED_WRITE_COUNT, MAX_WRITE_COUNT) {
+        let max_count = MAX_WRITE_COUNT.max(self.kept_count + MIN_PRUNING_INTERVAL);
+        if self.windows.len() >= (2 * self.kept_count).clamp(MIN_PRUNED_WRITE_COUNT, max_count) {
             let ended_count = self.prune_windows(get_expiry);
             if ended_count > 0 {
                 tracing::warn!(
@@ -53,12 +57,13 @@ impl<Window> WindowMap<Window> {
         self.windows.entry(hash)
     }
 
-    /// Frees at least an eighth of `MAX_WRITE_COUNT`. Returns the count of open windows that had to end for that.
+    /// Returns the count of open windows that have ended early.
     fn prune_windows(&mut self, get_expiry: impl Fn(&Window) -> Option<Instant>) -> usize {
         let now = Instant::now();
         self.windows.retain(|_, window| get_expiry(window) > Some(now));
-        let excess_count = self.windows.len().saturating_sub(MAX_WRITE_COUNT / 8 * 7);
-        if excess_count > 0 {
+        let mut excess_count = 0;
+        if self.windows.len() >= MAX_WRITE_COUNT {
+            excess_count = self.windows.len() - (MAX_WRITE_COUNT - MIN_PRUNING_INTERVAL);
             let mut expiries =
                 Vec::from_iter(self.windows.iter().map(|(hash, window)| (get_expiry(window), *hash)));
             for (_, hash) in expiries.select_nth_unstable(excess_count).0 {
@@ -92,6 +97,19 @@ pub(crate) mod tests {
         map.create_entry(hash_index(MAX_WRITE_COUNT), get_expiry).insert_entry(MAX_WRITE_COUNT);
         assert_eq!(map.windows.values().min(), Some(&(MAX_WRITE_COUNT / 8)));
         assert_eq!(map.windows.len(), MAX_WRITE_COUNT / 8 * 7 + 1);
+    }
+
+    #[test]
+    fn no_window_ends_early_below_the_limit_of_open_ones() {
+        let (mut map, expiry) = (WindowMap::default(), Instant::now() + Duration::from_secs(3_600));
+        let mut open_count = 0;
+        for index in 0..600_000 {
+            let is_open = index % 10 < 9 && open_count < MAX_WRITE_COUNT - 1;
+            open_count += usize::from(is_open);
+            map.create_entry(hash_index(index), |expiry| *expiry).insert_entry(is_open.then_some(expiry));
+            assert!(map.windows.len() < MAX_WRITE_COUNT + MIN_PRUNING_INTERVAL);
+        }
+        assert_eq!(map.windows.values().flatten().count(), MAX_WRITE_COUNT - 1);
     }
 
     #[test]
