@@ -1,6 +1,7 @@
 //! Reads consecutive records or draws into pages, and into the chunks of a stream.
 
 use axum::body::Bytes;
+use tokio::time::Instant;
 use wildgate_api::Problem;
 use wildgate_payload::LabelFilter;
 use wildgate_types::Position;
@@ -12,7 +13,7 @@ use crate::scheduler::ReadSize;
 
 /// Bounds the time for which a scan holds entries back, or holds a permit of the scheduler.
 const MAX_OUTPUT_BATCH_COUNT: usize = 256;
-/// A chunk of an unfiltered stream ends with the batch that reaches this. A larger buffer would be copied as it grows, leave
+/// A chunk of an unfiltered stream may end with the batch that reaches this. A larger buffer would be copied as it grows, leave
 /// the processor's cache, and be faulted in again after each trim of the heap.
 const MIN_STREAM_CHUNK_BYTES: usize = 64 << 10;
 
@@ -87,7 +88,15 @@ fn estimate_output_bytes(batch: &LoadedBatch, position: Position, record_count: 
 
 impl Scan {
     /// Reads one page or chunk by itself. Without a filter, each batch that it loads gives it entries.
-    pub async fn read_unfiltered(mut self, reader: ReadState) -> Result<Chunk, ReadError> {
+    ///
+    /// A chunk ends early only once it has run for as long as it has waited since `queue_time`. Otherwise a stream would get
+    /// a fraction of the share of each reader of pages, and fall behind the writes.
+    pub async fn read_unfiltered(
+        mut self,
+        reader: ReadState,
+        queue_time: Instant,
+    ) -> Result<Chunk, ReadError> {
+        let min_end_time = self.format.page_name.is_none().then(|| Instant::now() + queue_time.elapsed());
         let (mut output, max_bytes) = (ScanOutput::default(), reader.budget.get_page_limit(1));
         let (editor, end_position) = (reader.source.get_editor(), reader.get_end_position());
         while !output.is_overdue() {
@@ -110,7 +119,8 @@ impl Scan {
                 EntryKind::Draw => reader.load_batch(&slot).await?,
             };
             if self.append_matches(&reader, editor.as_deref(), &batch, &mut output, max_bytes)
-                || (self.format.page_name.is_none() && output.bytes.len() >= MIN_STREAM_CHUNK_BYTES)
+                || (output.bytes.len() >= MIN_STREAM_CHUNK_BYTES
+                    && min_end_time.is_some_and(|time| Instant::now() >= time))
             {
                 break;
             }

@@ -126,8 +126,10 @@ impl ScanCursor {
             if !scan.is_draw_backlog(scan.position, reader.get_end_position()) {
                 reader.update_region(scan.position);
             }
-            let size = scan.estimate_unfiltered_size(reader);
-            reader.schedule_batch_read(size, |reader| scan.clone().read_unfiltered(reader)).await?
+            let (size, queue_time) = (scan.estimate_unfiltered_size(reader), Instant::now());
+            reader
+                .schedule_batch_read(size, |reader| scan.clone().read_unfiltered(reader, queue_time))
+                .await?
         } else {
             loop {
                 let scanned_position = progress.as_ref().map(|progress| progress.scanned_position.clone());
@@ -155,5 +157,34 @@ impl ScanCursor {
         };
         scan.position = chunk.next_position;
         Ok(chunk)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::loaded_batch::EntryKind;
+    use crate::scan::ScanFormat;
+    use crate::scheduler::ReadSize;
+    use crate::test_log::TestLog;
+
+    const STREAM: ScanFormat = ScanFormat {
+        kind: EntryKind::Record,
+        page_name: None,
+        write_entry: |output, _| output.extend([0; 1_024]),
+    };
+
+    #[tokio::test(start_paused = true)]
+    async fn stream_that_has_waited_for_another_read_gets_a_large_chunk() {
+        let (log, mut reader) = TestLog::create_reader();
+        (0..10).for_each(|_| log.append_batch(vec![r#"{"kind":"bet","data":0}"#.to_owned(); 64]));
+        reader.update_region(Position(0));
+        let scan =
+            Scan { format: &STREAM, filter: Default::default(), position: Position(0), limit: usize::MAX };
+        let mut cursor = ScanCursor::new(reader.clone(), scan);
+        assert_eq!(cursor.wait_for_events().await.unwrap().len(), 64 << 10);
+        let page = reader.schedule_read(ReadSize::Bulk, |_| tokio::time::sleep(Duration::from_millis(10)));
+        let ((), chunk) = futures::join!(page, cursor.wait_for_events());
+        assert_eq!(chunk.unwrap().len(), 9 * (64 << 10));
     }
 }
