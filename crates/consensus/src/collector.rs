@@ -7,6 +7,10 @@ use wildgate_types::{AggregateSignature, BlsSignature, Committee, Digest, Signer
 
 type Share = (ValidatorIndex, BlsSignature);
 
+/// Arriving shares postpone a search of the reserve by at most this time, which is about that of a search among 33.
+/// Hostile validators can space their shares, so a limit that grew with the base timeout would exceed every deadline.
+const MAX_SEARCH_POSTPONEMENT: Duration = Duration::from_millis(50);
+
 /// Takes one share per validator, so all searches together cost fewer than `2n` pairing checks.
 pub struct ShareCollector {
     message: Digest,
@@ -16,6 +20,8 @@ pub struct ShareCollector {
     reserve: Vec<Share>,
     /// Set once a quorum is within reach, but only with the reserve.
     reserve_time: Option<Duration>,
+    /// The first `reserve_time` plus `MAX_SEARCH_POSTPONEMENT`.
+    max_search_time: Option<Duration>,
     /// A share outside the reserve has arrived since the last call of `build_aggregate_with_reserve`.
     has_new_share: bool,
     /// Of the last call that found such a share.
@@ -38,6 +44,7 @@ impl ShareCollector {
             unverified: Vec::new(),
             reserve: Vec::new(),
             reserve_time: None,
+            max_search_time: None,
             has_new_share: false,
             last_share_time: Duration::ZERO,
             has_invalid_reserve: false,
@@ -90,14 +97,20 @@ impl ShareCollector {
         self.has_new_share = self.invalid_signers.len() > invalid_count;
         while aggregate.is_none() {
             let missing_count = committee.get_quorum().saturating_sub(self.count_shares()).max(1);
-            if missing_count > self.reserve.len() || *self.reserve_time.get_or_insert(now + delay) > now {
+            if missing_count > self.reserve.len() {
                 return None;
             }
-            if self.last_share_time + delay <= now {
+            let reserve_time = *self.reserve_time.get_or_insert(now + delay);
+            let max_search_time = *self.max_search_time.get_or_insert(reserve_time + MAX_SEARCH_POSTPONEMENT);
+            if reserve_time > now {
+                return None;
+            }
+            let search_time = max_search_time.min(self.last_share_time + delay);
+            if search_time <= now {
                 // Only what a quorum needs, since a search among 333 shares would outlast a block.
                 self.unverified.extend(self.reserve.drain(..missing_count));
             } else if self.has_invalid_reserve || !self.accept_with_reserve(committee, missing_count) {
-                (self.has_invalid_reserve, self.reserve_time) = (true, Some(self.last_share_time + delay));
+                (self.has_invalid_reserve, self.reserve_time) = (true, Some(search_time));
                 return None;
             }
             aggregate = self.build_aggregate(committee);
@@ -296,6 +309,22 @@ mod tests {
             assert!(collector.build_aggregate_with_reserve(&committee, DELAY, DELAY).is_some());
             assert_eq!(collector.take_invalid_signers().len(), if has_search { 2 } else { 0 });
         }
+    }
+
+    #[test]
+    fn spaced_invalid_shares_postpone_a_search_by_a_time_that_does_not_grow_with_the_delay() {
+        let (committee, delay) = (create_committee(), Duration::from_secs(1));
+        let recent_signers = SignerSet::new(10, (1..8).map(ValidatorIndex));
+        let mut collector = ShareCollector::new(MESSAGE).with_recent_signers(recent_signers);
+        // Validators 0 to 2 are hostile. The first one's share moves those of 8 and 9 to the reserve.
+        (3..10).chain([0]).for_each(|index| offer_share(&mut collector, index, index > 2, true));
+        assert_eq!(collector.build_aggregate_with_reserve(&committee, Duration::ZERO, delay), None);
+        offer_share(&mut collector, 1, false, true);
+        assert_eq!(collector.build_aggregate_with_reserve(&committee, delay * 9 / 10, delay), None);
+        assert_eq!(collector.build_aggregate_with_reserve(&committee, delay, delay), None);
+        let search_time = collector.get_reserve_time().unwrap();
+        assert!(search_time <= delay * 11 / 10, "search_time is {search_time:?}");
+        assert!(collector.build_aggregate_with_reserve(&committee, search_time, delay).is_some());
     }
 
     #[test]

@@ -106,11 +106,15 @@ impl OpenProposal {
     }
 
     /// When a quorum of votes should have arrived. While votes arrive, a replacement would only wait behind the others.
+    /// Once a quorum has answered, the further votes may all be hostile, and must not keep the proposal beyond the leader's deadline.
     fn get_late_time(&self, context: &Context) -> Duration {
         let is_first_block = self.get_parent_certificate().vote.rank.view < context.view;
         let attempt_count = if is_first_block { self.proposal.block.rank.step } else { 1 };
         let grace_period = context.timing.get_grace_period();
         let timeout = grace_period * REFUSAL_FACTOR * attempt_count;
+        if 1 + self.first_votes.len() + self.refusers.len() >= context.committee.get_quorum() {
+            return self.start_time + timeout;
+        }
         (self.last_vote_time + grace_period)
             .clamp(self.start_time + timeout, self.start_time + timeout * MAX_EXTENSION_FACTOR)
     }

@@ -407,8 +407,10 @@ impl Replica {
             let blocks = committed.iter().flat_map(|segment| &segment.blocks).chain(uncommitted);
             certificates.accept_target_branch(blocks, effects);
         }
+        // No later commit can replace the one that ends the epoch, and only the proof may contain its child.
         if let Some(segment) = committed
             && (!may_defer_commit
+                || certificates.ends_epoch(&segment.proof.certificate.vote)
                 || certificates.is_behind()
                 || !certificates.contains_block(&segment.proof.child.get_parent()))
         {

@@ -3,7 +3,7 @@
 use wildgate_types::limits::MAX_URGENT_SYNC_BLOCK_COUNT;
 use wildgate_types::{
     CommittedSegment, Height, History, LogRecord, Message, Peer, ProbeStatus, ProducerId, Recovery, SyncInfo,
-    Timeout, ValidatorIndex, View,
+    SyncResponse, Timeout, ValidatorIndex, View,
 };
 
 use super::Replica;
@@ -125,6 +125,11 @@ impl Replica {
         let open_parent = self.proposer.as_ref().and_then(|proposer| proposer.get_open_parent());
         let certificate = open_parent.unwrap_or(self.certificates.get_highest());
         let response = serving::build_sync_response(context, &self.certificates, committed, certificate);
+        if let Message::SyncResponse(SyncResponse { uncommitted, .. }) = &response {
+            // The blocks up to the last vote can be as many as a validator defers.
+            let index = uncommitted.partition_point(|block| block.get_height() <= certificate.vote.height);
+            self.budgets.charge_blocks(context.now, requester.into(), &uncommitted[index..]);
+        }
         self.effects.send_message([requester], response);
     }
 

@@ -64,6 +64,32 @@ fn sync_info_keeps_the_commit_that_ends_the_epoch() {
 }
 
 #[test]
+fn voter_fetches_the_commit_that_ends_the_epoch_if_its_child_is_on_another_branch() {
+    let mut fixture = start_voter(EPOCH_LENGTH);
+    fixture.certificate = QuorumCertificate::create_genesis(fixture.replica.get_committee()).into_inner();
+    let blocks = (0..EPOCH_LENGTH).map(|_| fixture.build_block(0, Vec::new())).collect();
+    let last_certificate = fixture.certificate.clone();
+    let proof =
+        CommitProof { child: fixture.build_block(0, Vec::new()), certificate: fixture.certificate.clone() };
+    fixture.certificate = last_certificate;
+    let uncommitted = vec![fixture.build_block(1, Vec::new())];
+    let sync_info = SyncInfo {
+        highest_certificate: fixture.certificate.clone(),
+        commit_certificate: Some(proof.certificate.clone()),
+        timeout_certificate: None,
+    };
+    fixture.deliver_message(2, Message::SyncInfo(sync_info.clone()));
+    assert_eq!(fixture.list_sent("sync_request").len(), 1);
+    let response =
+        SyncResponse { committed: Some(CommittedSegment { blocks, proof }), uncommitted, sync_info };
+    for _ in 0..10 {
+        fixture.deliver_message(2, Message::SyncResponse(response.clone()));
+        fixture.run_for(SECOND);
+    }
+    assert_eq!(fixture.replica.get_view(), View::new(Epoch(1), 0));
+}
+
+#[test]
 fn light_client_starts_no_epoch_on_one_certificate() {
     let mut fixture = start_voter(EPOCH_LENGTH);
     let mut light_client = LightClient::new(fixture.replica.get_committee().clone());

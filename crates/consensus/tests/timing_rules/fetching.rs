@@ -44,6 +44,23 @@ fn one_response_of_a_signer_has_the_block_of_a_certificate_that_it_has_not_verif
 }
 
 #[test]
+fn blocks_up_to_the_last_vote_count_toward_the_budget_of_repeated_blocks() {
+    let mut fixture = Fixture::start_replica(10, 9);
+    (0..50).for_each(|_| fixture.propose_block(false));
+    for _ in 0..50 {
+        fixture.deliver_message(2, Message::SyncRequest { first_height: Height(1) });
+        fixture.run_for(INTERVAL);
+    }
+    let count_blocks = |message: &Message| match message {
+        Message::SyncResponse(response) => response.uncommitted.len(),
+        _ => 0,
+    };
+    let block_count: usize = fixture.sent.iter().map(|(_, envelope)| count_blocks(&envelope.message)).sum();
+    // The first response, a burst of 100, one second's 100, and the response that exceeds those.
+    assert!((50..=300).contains(&block_count), "block_count is {block_count}");
+}
+
+#[test]
 fn request_for_the_blocks_of_a_later_view_replaces_the_status_request() {
     let mut fixture = Fixture::new(Setup { epoch_length: 8, ..Setup::new(10, 9) });
     (0..9).for_each(|_| _ = fixture.build_block(0, Vec::new()));

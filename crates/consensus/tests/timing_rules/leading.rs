@@ -254,6 +254,22 @@ fn refused_proposal_stays_while_its_votes_arrive_but_not_for_longer_than_a_limit
 }
 
 #[test]
+fn no_vote_keeps_a_refused_proposal_once_a_quorum_has_answered() {
+    let mut fixture = start_second_leader();
+    deliver_batch(&mut fixture, 0);
+    let start_time = fixture.now;
+    // With the leader, these are the five honest validators of seven.
+    deliver_refusals(&mut fixture, 2..3);
+    deliver_votes(&mut fixture, 3..6);
+    let data = VoteData { block: Digest::default(), ..get_last_block(&fixture).build_vote_data() };
+    while count_proposals(&fixture) == 1 {
+        fixture.deliver_message(6, Message::Vote(fixture.sign_vote(6, data)));
+        fixture.run_until(INTERVAL / 8, |fixture| count_proposals(fixture) > 1);
+    }
+    assert_eq!(fixture.now - start_time, INTERVAL / 2);
+}
+
+#[test]
 fn leader_verifies_a_deferred_certificate_with_its_block_and_needs_two_senders_after_an_invalid_one() {
     for (invalid_count, expected_count) in [(0, 1), (1, 2)] {
         let mut fixture = start_second_leader();
