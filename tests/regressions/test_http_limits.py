@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import resource
+import select
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -382,6 +383,17 @@ def test_protocol_errors_have_no_problem_body(network, target, headers, body):
     with socket.create_connection(parse_address(network.get_url()), 10) as connection:
         connection.sendall(request.encode())
         assert b"application/problem+json" in connection.recv(4096)
+
+
+@pytest.mark.parametrize("first_byte_count", [1_000, 5_000, 12_000, 20_000, 24_000, 30_000, 32_000])
+def test_header_limit_is_independent_of_packet_boundaries(network, first_byte_count):
+    request = f"GET /v1/status HTTP/1.1\r\nHost: localhost\r\nCookie: {'a' * 34_000}\r\n\r\n".encode()
+    with socket.create_connection(parse_address(network.get_url()), 10) as connection:
+        connection.sendall(request[:first_byte_count])
+        # The gateway must not answer an incomplete head within the limit.
+        assert not select.select([connection], [], [], 0.1)[0]
+        connection.sendall(request[first_byte_count:])
+        assert connection.recv(4096).startswith(b"HTTP/1.1 431 ")
 
 
 def test_supervisor_spins_without_free_descriptors(network):

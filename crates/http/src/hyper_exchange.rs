@@ -113,6 +113,7 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
         .half_close(true)
         .keep_alive(is_accepted)
         .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
+        .max_header_size(MAX_CONNECTION_BUFFER_BYTES)
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
         .serve_connection(
