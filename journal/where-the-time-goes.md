@@ -124,7 +124,7 @@ An earlier series on another such machine had 43, 49 and 41 ms before these chan
 
 ### What stands in the way
 
-In this run the p99 is 3.5 times its limit on one core, and 1.6 times on four. [Runs with other seeds](../docs/performance.md#the-main-job) reach 1,099 and 207 ms.
+In this run the p99 is 3.5 times its limit on one core, and 1.6 times on four. Runs with other seeds reach 1,099 and 207 ms.
 
 - **A voter waits for a core for 92% of a round on one core, and 71% on four.** A block still costs four times the floor. Without AVX-512, signatures and pairings are a third of it, and their multiplications are near the
   processor's limit. So only fewer checks or fewer votes would gain much.
@@ -167,3 +167,74 @@ So the order of work is:
 - **The tail on one core:** the end of the beacon's outage, which also meets the first sealing, and the failed turns that follow such a burst.
 - **The tail on 4 cores:** failed turns, and the voters' checks after them.
 - **The typical record** waits for the interval for over half of its time, and voters wait for a core for 90% of theirs. Only less CPU time per block, in the validators and the gateway, shortens both.
+
+## After the offloaded fsyncs and the cheaper checks
+
+0.5.0 (`32db6a31`) and `2b2aa102` ran in turn on a 32-core EPYC virtual machine without AVX-512. [The performance page](../docs/performance.md) has the method, the goals and all runs without timing lines.
+This table is one run of each build for 60 s with seed 84. The two cases ran side by side, with three other networks on the same disk. The floor was not run again.
+
+| | One core, before | One core, after | 4 cores with readers, before | 4 cores with readers, after |
+|---|---|---|---|---|
+| **p50; p99,** by `bench` | 171; 451 | **165; 233** | 49; 98 | **48; 81** |
+| The same by the timing lines | 165; 411 | 159; 228 | 45; 89 | 44; 76 |
+| **The limit of the p99:** without faults; with a failed turn | | **44; 87** | | **25; 51** |
+| The validators' CPU time per block, with the timing lines | 41.7 | 35.8 | 41.0 | 37.4 |
+| Cores used | 0.76 | 0.69 | 2.58 | 2.40 |
+| Leader turns; timeout certificates | 15; 3 | 14; 2 | 61; 13 | 63; 14 |
+| **A record:** the middle fifth; the slowest 1% | | | | |
+| Waiting for the seal | 42; 48 | 41; 49 | 11; 13 | 11; 12 |
+| Sealing | 4; 12 | 4; 9 | 1; 1 | 1; 1 |
+| Waiting for the proposal | 4; 166 | 3; **74** | 2; 37 | 2; **32** |
+| First round of votes | 31; 126 | 28; 48 | 9; 23 | 9; 14 |
+| Waiting for the next proposal | 49; 2 | 52; 20 | 10; 12 | 10; 5 |
+| Second round of votes | 30; 107 | 27; 40 | 9; 20 | 9; 14 |
+| The leader's report and the gateway's check | 5; 11 | 4; 10 | 3; 14 | 3; 8 |
+| The slowest 1% met: a failed turn; a slow leader; voters' checks or a probe; an epoch's end (%) | 35; 0; 64; 1 | 29; 27; 8; 34 | 78; 0; 17; 1 | 44; 30; 14; 8 |
+| **A round:** half, 90% and the last of the honest voters, in the median block | 22, 26, 33 | 18, 23, 27 | 5.2, 7.7, 8.7 | 4.8, 7.1, 8.4 |
+| The same in the p99 block | 72, 111, 535 | 47, 95, 144 | 12, 21, 33 | 10, 19, 27 |
+| **A vote** of the first 90%: computing; sending; on disk | 0.18; 0.03; 0.57 | 0.16; 0.03; 1.13 | 0.17; 0.03; 0.68 | 0.15; 0.03; 1.40 |
+| Waiting for a core; for the leader's send | 20.0; 1.3 | 16.4; 1.1 | 3.5; 0.9 | 2.4; 0.9 |
+| The last 10% waited for a core | 30.7 | 25.4 | 7.0 | 5.3 |
+| **The launch:** half, 90% and the last have voted | 1,629, 4,348, 5,913 | 1,510, 1,776, 1,777 | 499, 514, 522 | 526, 650, 1,113 |
+
+Many changes were tuned on seed 84, and its run on one core gains more than most new seeds do. With those, the median p99 of the four main cases fell by 8 to 15%. It was lower in 15 of 18 pairs, though in three of them by only 1 to 4%.
+The validators' CPU time per block fell in every pair, by 8 to 15% in a case's mean. The p50 fell by 4% at most, and the turns are as many as before.
+
+### Each change's own gain
+
+The series above has all changes and the fixes of losses and wrong answers together, so it does not show the fixes' own cost. These figures are from each change's entry, mostly on busy machines, and do not add up.
+
+| Change | Own gain |
+|---|---|
+| [Fsyncs in the kernel's workers](fsync-offload.md) | 32 networks: a median p99 of 2.6 s instead of 9.1 on a busy host. With the other changes on a quiet one, 1.5 to 1.7 s instead of 2.6 to 2.8. |
+| [BN254 with AVX2](curve-in-doubles.md) | In a loop, a certificate's check takes 362 µs instead of 560. In a network the leader's check takes 9 to 26% less, and a vote's gain is within the noise. |
+| [Fewer scheduled commit checks](cpu-by-cause.md) | Together with AVX2, those checks take about 60% less on one core, and a healthy block 0 to 10% less. |
+| [Fewer checks after a hostile turn](checks-after-hostile-turns.md) | `invalid_signatures`: a p99 of 77 to 125 ms instead of 206 to 314 with the first commit, and 91 to 167 with all. `hide_block`: 74 to 102 instead of 88 to 150, which the new seeds do not confirm. None for `split_views`. |
+| [Delayed probes](delayed-probes.md) | An honest successor's first commit on one core takes 134 ms instead of 194. The p99 fell by a fifth in the simulator, and showed no gain with real processes. |
+| [Hints for the beacon's checks](beacon-hints.md) | A round's check takes 435 µs instead of 814, and the checks after an outage 5.5% of one core instead of 7.8. |
+| [Staggered seals and a paced backlog](background-bursts.md) | At most 8 to 15 validators seal in one second, instead of 11 to 36. The simulated p99 after an outage is 332 ms instead of 394. |
+| [The gateway and the supervisor](outside-the-votes.md) | About 0.03 cores less, of 0.35. No change in the p99 could be shown. |
+
+### Where the new build is worse
+
+- **With 32 networks, honest leaders are deposed in 184 of 641 turns,** against 12 of 264. The cause is not isolated. They are also half of the additional turns, so the doubled count overstates how much more is tested.
+- **More work runs outside the pinned cores.** Three networks' cores are 0.26 to 0.33 cores less busy, and the unused ones 0.16 more. For five networks it is 1.0 and 0.33. The generators' cores were not sampled, so that is a lower bound.
+  It was not profiled, and no machine with a single core was timed. There the saving would be smaller.
+- **A vote's time on disk has doubled,** to 1.1 and 1.4 ms. It now includes the time until a kernel worker has run.
+- **Most networks take 5 to 10 MiB more.**
+- **Single runs:** `game-1-core` had 270 ms instead of 240, and `game-readers` 90 instead of 85, both with more failed turns. `hide_block` had 190 ms instead of 163, which is its median, `combined` 211 instead of 193, and `split_views` 4 to 5% more in two runs.
+  The last voter of the launch on 4 cores took twice as long.
+
+### What stands in the way of each goal
+
+- **One core, 200 ms: 214 and 234 ms.** The interval is still 82 ms, so the p50 is about 160 ms, and a typical record waits for a seal or the next proposal for 58% of its time. Even the two runs with a single failed turn had 209 and 218 ms.
+  [A shorter interval](delayed-probes.md#the-block-interval) raised the p99 without AVX-512, although it has not been tried with all of these savings. A block still costs three times the floor, and a voter waits for the core for 87% of a round.
+  The run with 310 ms had six failed turns, [each of which takes 130 ms and its successor as long again](delayed-probes.md#what-stands-in-the-way) in the simulator.
+- **4 cores, 60 ms on 2 cores: 67 and 73 ms, on 1.5 and 2.1.** A failed turn or a slow leader is in 74% of the slowest 1%, which wait 32 ms for a proposal, on top of a p50 of 44 ms.
+  An interval of 17 ms [gains a seventh in the simulator](delayed-probes.md#the-block-interval), but takes 13% more CPU time and needs shorter deadlines.
+- **The slowest request, 250 ms: 160 ms with `game`, and 406 ms with `combined`.** 0.5.0 also met it with `game`, and the outside client that had seen 0.6 to 0.8 s was not run again.
+  The slow run of `combined` had 13 failed turns in 20 s and the other two had 6, with 146 and 172 ms. It was not traced, so consecutive failed turns are only the likely cause.
+- **32 networks, 600 ms: 1.5 to 2.2 s.** The p50 alone is 0.65 to 0.83 s, while the networks' processes use 21 of the 32 cores. [The disk does 18,000 fsyncs a second](fsync-offload.md#what-stands-in-the-way), which is 5.4 blocks
+  for each network, and a receipt takes over three blocks. So the goal needs fewer fsyncs per block or a faster disk.
+- **`hide_block` and `split_views`, better than both releases: no gain in the p99,** although they use 10 to 22% less CPU time. Their runs have 5 to 17 failed turns in 20 s. After a hidden block the successor
+  [needs 55 to 75 ms](checks-after-hostile-turns.md#what-stands-in-the-way), and a turn of `split_views` uses the whole deadline of 107 ms.
