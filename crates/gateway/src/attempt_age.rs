@@ -72,12 +72,18 @@ impl AttemptAge {
         let has_refusal_followed = last_refusal_us.load(Ordering::Relaxed) >= self.arrival_us;
         let time_us = if has_refusal_followed { now_us } else { self.arrival_us };
         let refusal_horizon = retry_window_s.map(|retry_window_s| KeyHorizon { time_us, retry_window_s });
-        if !horizon.into_iter().chain(refusal_horizon).any(|horizon| self.is_expired_at(horizon)) {
+        let is_expired_by = |limit_us: u64| {
+            let mut horizons = horizon.into_iter().chain(refusal_horizon);
+            horizons
+                .any(|other| self.is_expired_at(KeyHorizon { time_us: other.time_us.min(limit_us), ..other }))
+        };
+        if !is_expired_by(u64::MAX) {
             return Ok(());
         }
-        let Some(age_ms) = self.retry_age_ms else {
+        // 422 is final, so it needs an attempt that was already too old when it arrived.
+        let Some(age_ms) = self.retry_age_ms.filter(|_| is_expired_by(self.arrival_us)) else {
             return Err(Problem::create_unavailable(
-                "this attempt reached the gateway over a quarter of retry_window_s ago, so its key may have expired",
+                "retry_window_s may have ended while this attempt waited in the gateway, so its key may have expired",
             ));
         };
         last_refusal_us.fetch_max(now_us, Ordering::Relaxed);
@@ -193,7 +199,10 @@ mod tests {
                         assert!(!is_saved[write_index] && !is_refused[write_index], "seed={seed}");
                         (is_saved[write_index], outcome_counts[0]) = (true, outcome_counts[0] + 1);
                     }
-                    Err(422) => (is_refused[write_index], outcome_counts[1]) = (true, outcome_counts[1] + 1),
+                    Err(422) => {
+                        assert!(attempt.retry_age_ms > Some(window_ms), "seed={seed}: 422 within the window");
+                        (is_refused[write_index], outcome_counts[1]) = (true, outcome_counts[1] + 1);
+                    }
                     Err(_) => outcome_counts[2] += 1,
                 }
             }
