@@ -172,3 +172,8 @@ A snapshot of the stopped directory had every confirmed record, and the same see
 minute on that shared machine, and in that second a measurement script sent SIGTERM to the saved ids of two processes that had already exited. That is almost certainly the cause. The supervisor now logs why it stops.
 
 The release's code passed all nine profiles side by side, with seeds 9301 to 9309, in 4 minutes on 32 cores. It also held all invariants in 100,000 new simulator seeds, from 20270110000.
+
+## A wait that a silent validator could not end
+
+`machines_with_relays` with seed 20278 waited in vain for the recovery of a replaced machine. One of its validators had `silent`, so it sent no request for a quorum's status, and stayed lost.
+That is the behavior's purpose, and `c5d2634a` does the same on one machine after a wipe. The wait now leaves out the silent validators. Every other hostile one must still recover.

@@ -81,7 +81,12 @@ class MachineFaultInjector(CombinedFaultInjector):
 
         def has_recovered(machine: Node) -> bool:
             status, _ = self.network.send_control_request(machine, "GET", "/v1/descriptor?majority=true", None)
-            return status == 200 and not (state := self.network.read_state())["lost_validators"] + state["pending"]
+            if status != 200:
+                return False
+            state = self.network.read_state()
+            # A silent validator cannot ask its peers for its state, and counts toward f anyway.
+            silent_indexes = {node["index"] for node in state["validators"] if "silent" in node["behaviors"]}
+            return not state["pending"] and set(state["lost_validators"]) <= silent_indexes
 
         self.wait_for_step("the recovery of all machines", lambda: all(map(has_recovered, self.network.machines)))
 
