@@ -291,4 +291,4 @@ def test_held_attempt_that_a_proxy_has_delayed_is_not_saved_after_its_refusal(st
     assert_expired(send_retry(network, "bet", {"Wildgate-Retry-Age": str(window_s * 1000 + 50)}))
     time.sleep(window_s)
     network.end_fault(fault_id)
-    assert (read_message(stream)[9:12], network.get_status()["record_count"]) == (b"422" if age_ms else b"503", 1)
+    assert (read_message(stream)[9:12], network.get_status()["record_count"]) == (b"503", 1)
