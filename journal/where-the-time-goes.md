@@ -222,6 +222,7 @@ The series above has all changes and the fixes of losses and wrong answers toget
   It was not profiled, and no machine with a single core was timed. There the saving would be smaller.
 - **A vote's time on disk has doubled,** to 1.1 and 1.4 ms. It now includes the time until a kernel worker has run.
 - **Most networks take 5 to 10 MiB more.**
+- **A validator's stream catches up at half the rate:** about 200,000 records/s instead of 430,000, with 4 validators on one core. The core is mostly idle meanwhile, and the gap disappears under `perf record`. It was not bisected.
 - **Single runs:** `game-1-core` had 270 ms instead of 240, and `game-readers` 90 instead of 85, both with more failed turns. `hide_block` had 190 ms instead of 163, which is its median, `combined` 211 instead of 193, and `split_views` 4 to 5% more in two runs.
   The last voter of the launch on 4 cores took twice as long.
 
@@ -238,3 +239,9 @@ The series above has all changes and the fixes of losses and wrong answers toget
   for each network, and a receipt takes over three blocks. So the goal needs fewer fsyncs per block or a faster disk.
 - **`hide_block` and `split_views`, better than both releases: no gain in the p99,** although they use 10 to 22% less CPU time. Their runs have 5 to 17 failed turns in 20 s. After a hidden block the successor
   [needs 55 to 75 ms](checks-after-hostile-turns.md#what-stands-in-the-way), and a turn of `split_views` uses the whole deadline of 107 ms.
+
+### Checks after the last change to consensus
+
+The timed build precedes `be3a2a48`, which bounds three of the new waits and charges a sync response's further blocks. With that commit, 100,000 simulator seeds from 11,000,000 pass.
+The history check with seed 20273 passed eight profiles. One failure was [a wrong refusal](bugs/timely-retry-gets-422-after-a-wait.md), and the other
+[a wait of the check itself](history-check.md#a-wait-that-a-silent-validator-could-not-end). Both profiles pass with their seeds after those fixes.
