@@ -276,6 +276,14 @@ async fn request_machine_stops(data_dir: &DataDir, is_local: bool) -> Result<Vec
 }
 
 async fn stop_local_processes(data_dir: &DataDir) -> Result<()> {
+    match signal_until_stopped(data_dir).await {
+        // The launcher of a temporary network removes the directory after the stop, which can be in the middle of a poll.
+        Err(_) if matches!(data_dir.get_path().try_exists(), Ok(false)) => Ok(()),
+        result => result,
+    }
+}
+
+async fn signal_until_stopped(data_dir: &DataDir) -> Result<()> {
     let has_job =
         RendezvousFile::read_from(data_dir).is_ok_and(|file| file.is_some_and(|file| file.has_launcher));
     let mut request = StopRequest::new(if has_job { JOB_TERMINATE_TIMEOUT } else { TERMINATE_TIMEOUT });
@@ -317,5 +325,31 @@ impl StopRequest {
         }
         tokio::time::sleep(POLL_INTERVAL).await;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::fs::{CWD, Mode, mkfifoat};
+
+    use super::*;
+
+    /// The lock file is a FIFO, so its reader waits until the directory has been removed.
+    #[tokio::test]
+    async fn directory_that_is_removed_during_a_poll_counts_as_stopped() {
+        let directory = tempfile::tempdir().unwrap();
+        let data_dir = DataDir::new(directory.path()).unwrap();
+        let lock_path = data_dir.get_lock_path();
+        mkfifoat(CWD, &lock_path, Mode::RWXU).unwrap();
+        let remover = std::thread::spawn(move || {
+            let mut lock_file = File::options().write(true).open(lock_path).unwrap();
+            lock_file.write_all(b"1\n").unwrap();
+            while rustix::io::ioctl_fionread(&lock_file).unwrap() > 0 {
+                std::thread::yield_now();
+            }
+            directory.close().unwrap();
+        });
+        stop_local_processes(&data_dir).await.unwrap();
+        remover.join().unwrap();
     }
 }
