@@ -73,13 +73,19 @@ def test_down_on_full_disk_prevents_move(stack, tmp_path, create_network):
 
 
 @pytest.mark.needs("root")
-def test_failed_upgrade_on_full_disk_prevents_move(stack, tmp_path, create_network):
-    """The upgrade of `retain` fails before any node starts."""
+@pytest.mark.parametrize("free_kib", [64, 200])
+def test_failed_upgrade_on_full_disk_prevents_move(stack, tmp_path, create_network, free_kib):
+    """With 64 KiB, the upgrade of `retain` fails before any node starts. With 200 KiB, the validators' logs fill the
+    disk, either before or after the network is ready."""
     mount_point = mount_tmpfs(stack, tmp_path / "disk", "64M")
     network, moved = create_network(mount_point / "network"), create_network("moved")
     shutil.copytree(REPOSITORY / "crates/cli/tests/fixtures/release-0.5.0/retain/data", network.directory)
-    (mount_point / "filler").write_bytes(bytes(shutil.disk_usage(mount_point).free - (200 << 10)))
-    require_setup(network.launch_nodes().returncode == 1, "the launch has passed")
+    (mount_point / "filler").write_bytes(bytes(shutil.disk_usage(mount_point).free - (free_kib << 10)))
+    result = network.launch_nodes()
+    has_upgrade_failed = "cannot move the records without shards" in result.stderr
+    require_setup(has_upgrade_failed == (free_kib == 64), f"the launch has another result: {result.stderr}")
+    if result.returncode == 0:
+        network.assert_command("down")
     run_tool("mv", network.directory, moved.directory)
     moved.assert_launch()
 
