@@ -27,6 +27,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 
 - [locks-and-backoff](locks-and-backoff.md): When a certificate locks, why the backoff has no bound, and each peer's budget of work
 - [round-timing](round-timing.md): Timers that follow the machine, and why honest leaders were deposed on a busy one
+- [comparison-with-peers](comparison-with-peers.md): Jolteon and Mysticeti with 100 validators on 4 cores
 - [adapted-adversary](adapted-adversary.md): Attacks on the liveness rules, and what they found
 - [producer-deadline](producer-deadline.md): Why the producer times the leader, and what each rule for speed gains
 - [scarce-cores](scarce-cores.md): Why honest leaders were still deposed on saturated cores, and how a raised deadline comes down again
