@@ -84,12 +84,10 @@ impl Client {
         self
     }
 
-    /// As `with_instance_id`, for the network of the latest response. It keeps a series of pages in one log.
+    /// As `with_instance_id`, for the network of the latest successful response. It keeps a series of pages in one log.
     #[must_use]
     pub fn with_current_instance(mut self) -> Self {
-        let pool = &self.endpoint.pool;
-        let instance_id = pool.predict_source(pool.get_current()).instance_id;
-        if !instance_id.is_empty() {
+        if let Some(instance_id) = self.endpoint.pool.get_named_instance_id() {
             self.endpoint.instance_id.get_or_insert(instance_id);
         }
         self

@@ -52,6 +52,10 @@ impl Heights {
     }
 }
 
+pub(crate) fn parse_instance_id(response: &Response) -> Option<&str> {
+    response.headers().get(INSTANCE_HEADER)?.to_str().ok()
+}
+
 /// Uses one server until it fails. It has at least one.
 pub(crate) struct GatewayPool {
     pub servers: Vec<Server>,
@@ -59,6 +63,8 @@ pub(crate) struct GatewayPool {
     last_probe_time: Mutex<Option<Instant>>,
     /// Of the latest response that has named one.
     instance_id: Mutex<Arc<str>>,
+    /// Of the latest successful response, if it has named one.
+    named_instance_id: Mutex<Option<Arc<str>>>,
     /// Of all responses.
     heights: Mutex<Heights>,
     /// Those that the app has been shown.
@@ -86,6 +92,7 @@ impl GatewayPool {
             current_index: 0.into(),
             last_probe_time: None.into(),
             instance_id: Mutex::default(),
+            named_instance_id: Mutex::default(),
             heights: Mutex::default(),
             seen_heights: Mutex::default(),
         })
@@ -129,11 +136,18 @@ impl GatewayPool {
 
     pub fn identify_source(&self, server: &Server, response: &Response) -> Source {
         let mut instance_id = self.instance_id.lock();
-        let header = response.headers().get(INSTANCE_HEADER).and_then(|value| value.to_str().ok());
+        let header = parse_instance_id(response);
         if let Some(new_id) = header.filter(|id| **id != **instance_id) {
             *instance_id = new_id.into();
         }
+        if response.status().is_success() {
+            *self.named_instance_id.lock() = header.map(|_| instance_id.clone());
+        }
         Source { server_index: server.index, instance_id: instance_id.clone() }
+    }
+
+    pub fn get_named_instance_id(&self) -> Option<Arc<str>> {
+        self.named_instance_id.lock().clone()
     }
 
     pub fn get_height(&self, source: &Source) -> Height {

@@ -10,7 +10,7 @@ use wildgate_types::Position;
 use wildgate_types::limits::MAX_RECORD_BYTES;
 
 use crate::endpoint::HttpEndpoint;
-use crate::gateways::Source;
+use crate::gateways::{Source, parse_instance_id};
 use crate::retry::{FIRST_RETRY_DELAY, retry_request};
 use crate::{Error, SavedRecord};
 
@@ -95,11 +95,13 @@ impl RecordStream {
         if let Ok(Some(chunk)) = response.chunk().await {
             self.chunk = chunk;
         } else {
-            self.response = None;
             // Only position 0 is the same in every log.
-            if self.next_position > Position(0) && !self.source.instance_id.is_empty() {
-                self.endpoint.instance_id = Some(self.source.instance_id.clone());
+            if let Some(instance_id) =
+                parse_instance_id(response).filter(|_| self.next_position > Position(0))
+            {
+                self.endpoint.instance_id = Some(instance_id.into());
             }
+            self.response = None;
             self.endpoint.pool.leave_server(self.source.server_index);
             self.decoder.clear();
             // A server that ends every stream at once must not cause a busy loop.

@@ -90,6 +90,19 @@ async fn a_resend_is_the_same_request_and_allows_late_only_after_an_unknown_resu
     }
 }
 
+#[tokio::test]
+async fn current_instance_is_only_one_that_the_latest_success_has_named() {
+    let named_receipt = RECEIPT.replacen("\r\n", "\r\nWildgate-Instance: old\r\n", 1);
+    for (response, is_named) in [("400 Wrong\r\n\r\n", true), (RECEIPT, false)] {
+        let (server_client, requests) = serve_responses(&[&named_receipt, response, RECEIPT]).await;
+        let client = Client::new(server_client.get_url()).unwrap();
+        client.submit_records(&[create_bet()]).await.unwrap();
+        assert_eq!(client.submit_records(&[create_bet()]).await.is_err(), is_named);
+        client.with_current_instance().submit_records(&[create_bet()]).await.unwrap();
+        assert_eq!(requests.await.unwrap()[2].contains("wildgate-instance: old"), is_named);
+    }
+}
+
 fn parse_call_field(request: &str, prefix: &str) -> Option<u64> {
     request.split_once(prefix)?.1.split([',', '\r']).next()?.parse().ok()
 }

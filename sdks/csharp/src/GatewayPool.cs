@@ -13,7 +13,7 @@ internal sealed class InstancePin
 
     public (string Name, string? Value) Header => ("Wildgate-Instance", instanceId);
 
-    public void SetInstance(Source source) => instanceId = source.InstanceId.Length > 0 ? source.InstanceId : null;
+    public void SetInstance(string? namedId) => instanceId = namedId ?? instanceId;
 }
 
 /// <summary>Sends requests to one of a network's gateways until it fails. Thread-safe.</summary>
@@ -42,8 +42,11 @@ internal sealed class GatewayPool(IReadOnlyList<Endpoint> endpoints) : IDisposab
         }
     }
 
+    private static string? ParseInstanceId(HttpResponseHeaders headers) =>
+        headers.TryGetValues("Wildgate-Instance", out var values) ? values.First() : null;
+
     private Source IdentifySource(Endpoint endpoint, HttpResponseHeaders headers) =>
-        new(endpoint, headers.TryGetValues("Wildgate-Instance", out var values) ? instanceId = values.First() : instanceId);
+        new(endpoint, ParseInstanceId(headers) is { } namedId ? instanceId = namedId : instanceId);
 
     /// <summary>Returns <paramref name="request"/> with a callback that gets the source of its response.</summary>
     public Request ObserveSource(Endpoint endpoint, Request request, Action<Source> onSource) => request with
@@ -106,7 +109,7 @@ internal sealed class GatewayPool(IReadOnlyList<Endpoint> endpoints) : IDisposab
             SendToEachAsync, deadline, $"{method} {endpoints[currentIndex].Url}{path}", cancellationToken, () => errors.Any(Retry.IsAttemptTimeout));
     }
 
-    public Task<(Source Source, HttpResponseMessage Result)> OpenStreamAsync(
+    public Task<(Source Source, string? NamedId, HttpResponseMessage Result)> OpenStreamAsync(
         string path, InstancePin pin, Deadline deadline, CancellationToken cancellationToken) =>
         RepeatReadAsync(
             (endpoint, request, timeout) => endpoint.OpenStreamAsync(request, timeout, cancellationToken),
@@ -117,10 +120,10 @@ internal sealed class GatewayPool(IReadOnlyList<Endpoint> endpoints) : IDisposab
     public async Task<T> GetJsonAsync<T>(string path, string? operation, InstancePin pin, Deadline deadline, CancellationToken cancellationToken)
     {
         Request request = new(HttpMethod.Get, path, Headers: [("Wildgate-Operation", Endpoint.CheckHeaderValue("Operation", operation)), pin.Header]);
-        var (source, body) = await RepeatReadAsync(
+        var (source, namedId, body) = await RepeatReadAsync(
             (endpoint, checkedRequest, timeout) => endpoint.RequestJsonAsync<T>(checkedRequest, timeout, cancellationToken),
             deadline, request, cancellationToken).ConfigureAwait(false);
-        pin.SetInstance(source);
+        pin.SetInstance(namedId);
         if (body is NetworkStatus status)
         {
             RecordHeight(source, status.CommittedHeight);
@@ -137,8 +140,8 @@ internal sealed class GatewayPool(IReadOnlyList<Endpoint> endpoints) : IDisposab
     /// <summary>Another server may have taken a gateway's address, so such a refusal is final only if all gateways answer so.</summary>
     private static bool IsAccessRefused(Exception error) => error is ApiException { Status: 401 or 403 or 421 };
 
-    /// <summary>An attempt fails if its response, an error too, may lack a height that the client has learned.</summary>
-    private Task<(Source Source, T Result)> RepeatReadAsync<T>(
+    /// <summary>An attempt fails if its response, an error too, may lack a height that the client has learned. <c>NamedId</c> is its <c>Wildgate-Instance</c>.</summary>
+    private Task<(Source Source, string? NamedId, T Result)> RepeatReadAsync<T>(
         Func<Endpoint, Request, TimeSpan, Task<T>> sendAttempt, Deadline deadline, Request request, CancellationToken cancellationToken) =>
         RepeatRequestAsync(async (endpoint, timeout) =>
         {
@@ -149,9 +152,10 @@ internal sealed class GatewayPool(IReadOnlyList<Endpoint> endpoints) : IDisposab
                 CheckHeight(endpoint, heights[source], GetMaxHeight(knownHeights, source.InstanceId));
             }
 
+            string? namedId = null;
             async Task CheckProgressAsync(HttpResponseHeaders headers)
             {
-                source = IdentifySource(endpoint, headers);
+                (source, namedId) = (IdentifySource(endpoint, headers), ParseInstanceId(headers));
                 var minHeight = GetMaxHeight(knownHeights, source.InstanceId);
                 RaiseHeight(source, ParseHeight(headers, "Wildgate-Height") ?? 0);
                 if (headers.Contains("Wildgate-Stalled"))
@@ -163,7 +167,7 @@ internal sealed class GatewayPool(IReadOnlyList<Endpoint> endpoints) : IDisposab
             }
 
             var result = await sendAttempt(endpoint, request with { CheckResponseAsync = CheckProgressAsync }, timeout).ConfigureAwait(false);
-            return (source, result);
+            return (source, namedId, result);
         }, deadline, HttpMethod.Get, request.Path, cancellationToken);
 
     private static long? ParseHeight(HttpResponseHeaders headers, string name) =>

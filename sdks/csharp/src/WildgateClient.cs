@@ -77,7 +77,7 @@ public sealed class WildgateClient : IDisposable
         while (true)
         {
             var path = $"/v1/records/stream?from={position}{query}";
-            var (source, response) = await gateways.OpenStreamAsync(path, pin, new(timeout), cancellationToken).ConfigureAwait(false);
+            var (source, namedId, response) = await gateways.OpenStreamAsync(path, pin, new(timeout), cancellationToken).ConfigureAwait(false);
             await foreach (var data in EventStream.ReadEventsAsync(response, next => position = Math.Max(position, next), cancellationToken).ConfigureAwait(false))
             {
                 var record = Json.Parse<SavedRecord>(data, path);
@@ -88,7 +88,7 @@ public sealed class WildgateClient : IDisposable
             // Only position 0 is the same in every log.
             if (position > 0)
             {
-                pin.SetInstance(source);
+                pin.SetInstance(namedId);
             }
             gateways.LeaveGateway(source.Endpoint);
             await Task.Delay(Retry.FirstDelay, cancellationToken).ConfigureAwait(false);

@@ -251,7 +251,7 @@ export class Client {
       }
       signal?.throwIfAborted();
       // Only position 0 is the same in every log.
-      if (fromPosition > 0) pin.setInstance(source);
+      if (fromPosition > 0) pin.setInstance(response);
       this.#gateways.leaveGateway(source.endpoint);
       await sleep(FIRST_RETRY_DELAY_MS);
     }

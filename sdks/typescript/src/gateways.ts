@@ -33,8 +33,9 @@ export interface Source {
 export class InstancePin {
   readonly headers: Record<string, string> = {};
 
-  setInstance({ instanceId }: Source): void {
-    if (instanceId) this.headers["wildgate-instance"] = instanceId;
+  setInstance(response: IncomingMessage): void {
+    const instanceId = response.headers["wildgate-instance"];
+    if (instanceId) this.headers["wildgate-instance"] = String(instanceId);
   }
 }
 
@@ -210,7 +211,7 @@ export class GatewayPool {
         headers: { ...headers, ...pin?.headers },
       });
       const body = await endpoint.readJson<T>(response, path);
-      pin?.setInstance(source);
+      pin?.setInstance(response);
       if (path === "/v1/status") this.recordHeight(source, (body as Status).committed_height);
       return body;
     };

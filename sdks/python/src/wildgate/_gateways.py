@@ -51,9 +51,9 @@ class InstancePin:
     def __init__(self) -> None:
         self.headers: dict[str, str] = {}
 
-    def set_instance(self, source: Source) -> None:
-        if source.instance_id:
-            self.headers["Wildgate-Instance"] = source.instance_id
+    def set_instance(self, response: urllib3.BaseHTTPResponse) -> None:
+        if instance_id := response.headers.get("Wildgate-Instance"):
+            self.headers["Wildgate-Instance"] = instance_id
 
 
 def get_max_height(heights: Mapping[Source, int], instance_id: str) -> int:
@@ -199,7 +199,7 @@ class GatewayPool:
         def send_attempt(endpoint: Endpoint, timeout_s: float) -> Any:
             source, response = self.send_read(endpoint, path, timeout_s, {**(headers or {}), **pin.headers})
             body = endpoint.read_json(response, "GET", path)
-            pin.set_instance(source)
+            pin.set_instance(response)
             if path == "/v1/status":
                 self.record_height(source, body.get("committed_height"))
             return body

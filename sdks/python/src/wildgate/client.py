@@ -235,7 +235,7 @@ class Client:
                     yield record
             # Only position 0 is the same in every log.
             if from_position:
-                pin.set_instance(source)
+                pin.set_instance(response)
             self._gateways.leave_gateway(source.endpoint)
             time.sleep(FIRST_RETRY_DELAY_S)
 
