@@ -32,6 +32,6 @@ None of the others was built.
 
 - An attempt without the header that waits across a takeover or another key's 422 is refused after the margin (30 s by default), not after the window.
 - A retry whose window ends during such a wait gets 503, and its next attempt the 422. A 422 at once [broke a promise](bugs/timely-retry-gets-422-after-a-wait.md).
-- The gateway takes a stated age for true. A retry that a proxy delays beyond its window can still be saved after a later one's 422.
+- The gateway takes a stated age for true. An attempt that a proxy delays is refused by [the tombstone of the later one's 422](bugs/delayed-attempt-is-saved-after-its-refusal.md#the-tombstone).
 
 `write_is_never_admitted_after_its_refusal_or_its_forgotten_key` decides the attempts of 50 writes in random order, on 400 seeds. It fails on the former rules.

@@ -57,8 +57,13 @@ def check_writes(log: FinalLog, header: Any, writes: list[Any]) -> list[SavedReq
             age_s = attempt["age_s"] + attempt["end"] - attempt["start"]
             detail = f"request {request_id} was refused as expired after {age_s} s"
             window_s = header.get("retry_window_s") or math.inf
-            # An attempt that starts within the window loses its key only after the margin.
-            require(attempt["age_s"] > window_s or age_s > window_s + max(window_s / 4, 1), "refusals", detail)
+            # The 422 of an attempt beyond the window, which may be this one, also applies to those that it overtakes.
+            has_expired_retry = any(
+                is_expired(other) and other["age_s"] > window_s and other["start"] <= attempt["end"]
+                for other in attempts
+            )
+            # Otherwise an attempt loses its key only after the margin.
+            require(has_expired_retry or age_s > window_s + max(window_s / 4, 1), "refusals", detail)
         check_statuses(attempts, is_saved=request_id in locations)
         if request_id in locations:
             saved_requests.append(check_saved_request(log, attempts, locations[request_id]))

@@ -292,3 +292,30 @@ def test_held_attempt_that_a_proxy_has_delayed_is_not_saved_after_its_refusal(st
     time.sleep(window_s)
     network.end_fault(fault_id)
     assert (read_message(stream)[9:12], network.get_status()["record_count"]) == (b"503", 1)
+
+
+@pytest.mark.parametrize(("gateway_count", "event"), [(1, "none"), (1, "wipe"), (2, "takeover"), (3, "takeover")])
+def test_attempt_that_arrives_after_its_refusal_is_not_saved(start_network, gateway_count, event):
+    """A proxy delays the first attempt, which has no `Wildgate-Retry-Age`, until its retry has got 422."""
+    network, index = start_network(f'gateways = {gateway_count}\nretain = "1GB"\n'), gateway_count - 1
+    network.retry_write().require_body()
+    assert_expired(send_retry(network, "bet", {"Wildgate-Retry-Age": "3600000"}, index))
+    if event == "wipe":
+        network.restart_gateway(disk="wipe")
+    elif event == "takeover":
+        network.inject_fault("gateway_crash", gateways=list(range(index)))
+    assert_expired(send_retry(network, "bet", index=index))
+    assert send_retry(network, "other", index=index).body["first_position"] == 1
+
+
+def test_copies_keep_the_refusal_of_a_key(tmp_path, start_network, create_network):
+    network, copy = start_network('retain = "1GB"\n'), create_network("copy")
+    assert_expired(send_retry(network, "bet", {"Wildgate-Retry-Age": "3600000"}))
+    network.retry_write().require_body()
+    network.require_command("snapshot", tmp_path / "snapshot")
+    network.require_command("down")
+    network.assert_command("export", tmp_path / "export")
+    network.assert_command("audit", tmp_path / "export")
+    copy.start_nodes("--from", tmp_path / "snapshot")
+    assert_expired(send_retry(copy, "bet"))
+    copy.assert_command("audit")

@@ -118,7 +118,9 @@ impl RecordTotals {
     }
 
     pub fn add_requests(&mut self, batch: &LocatedBatch, requests: &[RequestSpan]) {
-        self.key_uses.extend(requests.iter().filter_map(|request| {
+        // A request without records is the tombstone of a refused key, which saves no write.
+        let writes = requests.iter().filter(|request| !request.records.is_empty());
+        self.key_uses.extend(writes.filter_map(|request| {
             let hash = hash_parts(&[request.idempotency_key.as_ref()?.as_bytes()]);
             Some(KeyUse(*hash.0.first_chunk()?, batch.get_position(request.records.start)))
         }));

@@ -395,6 +395,18 @@ impl Client {
         Ok(receipt)
     }
 
+    /// For gateways: saves a request with `idempotency_key` and no records, in the tenure `generation` or never.
+    pub fn enqueue_tombstone(
+        &self,
+        idempotency_key: String,
+        generation: u64,
+    ) -> Result<SharedReceipt, WriteError> {
+        let (reply, receipt) = SharedReceipt::create_channel();
+        self.queue.writes.lock().push_tombstone(idempotency_key, generation, reply)?;
+        self.queue.wakeup.notify_one();
+        Ok(receipt)
+    }
+
     /// Gets the commit of `height`, which another producer has verified, without the usual deferral and polling interval.
     pub fn request_commit(&self, height: Height) {
         let mut writes = self.queue.writes.lock();

@@ -8,19 +8,21 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use wildgate_api::Problem;
-use wildgate_client::{Client, LeaseState, RoundHold, WriteError};
+use wildgate_client::{Client, LeaseState, RoundHold, SharedReceipt, WriteError};
 use wildgate_node::get_unix_time_ms;
 use wildgate_payload::{Record, RecordError, Request, parse_request_body};
 use wildgate_server::ChainIndex;
 use wildgate_types::{ProducerId, Round};
 
 use crate::attempt_age::AttemptAge;
+use crate::expired_keys::ExpiredKeys;
 use crate::identity::{RequestIdentity, ShortHash};
 use crate::lease::{FaultWindow, WriteRouter};
 use crate::load_shedder::LoadShedder;
 use crate::request_faults::SelectedRounds;
 use crate::write_table::{
     Admission, KeyState, NewWrite, Refusal, WriteTable, convert_write_error, create_overload,
+    create_undecided_key,
 };
 
 const MAX_DEFERRED_ROUND_COUNT: usize = 1 << 10;
@@ -106,6 +108,15 @@ pub(crate) struct WriteAdmitter {
     pub deferred_rounds: Mutex<VecDeque<Round>>,
 }
 
+/// Gives `refusal` once `receipt` is issued, and 503 if the tenure ends first.
+fn defer_refusal(refusal: Problem, receipt: SharedReceipt) -> Admission {
+    let problem = receipt.wait_for_receipt().map(|receipt| match receipt {
+        Some(_) => refusal,
+        None => Problem::create_unavailable("this gateway could not confirm that it holds the write lease"),
+    });
+    Admission::Refused(problem.boxed().shared())
+}
+
 impl WriteAdmitter {
     pub fn parse_write(
         &self,
@@ -160,13 +171,25 @@ impl WriteAdmitter {
     /// The index of a holder that was paused or cut off lacks its successor's keys.
     fn confirm_refusal(&self, refusal: Problem, generation: u64) -> Result<Admission, Problem> {
         let receipt = self.client.confirm_lease(generation).map_err(convert_write_error)?;
-        let problem = receipt.wait_for_receipt().map(|receipt| match receipt {
-            Some(_) => refusal,
-            None => {
-                Problem::create_unavailable("this gateway could not confirm that it holds the write lease")
+        Ok(defer_refusal(refusal, receipt))
+    }
+
+    /// Withholds `refusal`, which ends a write's retries, until a tombstone of `key` is committed in the tenure `generation`.
+    /// No gateway can tell an earlier attempt that a proxy has delayed from a new write.
+    fn commit_refusal(&self, refusal: Problem, key: String, generation: u64) -> Result<Admission, Problem> {
+        let identity = Some(RequestIdentity::for_tombstone(ShortHash::hash_key(&key)));
+        let tombstone = NewWrite { identity, draw_rounds: Vec::new(), origin: self.gateway };
+        let admission = self.table.admit_write(tombstone, |lease_generation, _| {
+            if lease_generation != Some(generation) {
+                return Err(convert_write_error(WriteError::LeaseNotHeld));
             }
+            self.client.enqueue_tombstone(key, generation).map_err(convert_write_error)
         });
-        Ok(Admission::Refused(problem.boxed().shared()))
+        match admission {
+            Ok(Admission::New(receipt)) => Ok(defer_refusal(refusal, receipt)),
+            Err(Refusal::Other(problem)) => Err(problem),
+            _ => Err(create_undecided_key()),
+        }
     }
 
     /// Whether this gateway would now admit the rounds of the draws in `write`.
@@ -226,6 +249,10 @@ impl WriteAdmitter {
         draw_rounds.dedup();
         let (mut unqueued, has_draw) = (Some(request), !draw_rounds.is_empty());
         let (needs_lease, mut lookup_generation) = (identity.is_some() || has_draw, None);
+        let mut needs_tombstone = false;
+        let check_key = |expired_keys: &ExpiredKeys, key_hash| {
+            expired_keys.check_key(key_hash, age, self.chain_index.read_retained().retention.retry_window_s)
+        };
         let admission = self.table.admit_write(
             NewWrite { identity, draw_rounds, origin },
             |lease_generation, expired_keys| {
@@ -234,8 +261,10 @@ impl WriteAdmitter {
                 if let Some(identity) = identity {
                     lookup_generation =
                         Some(lease_generation.ok_or_else(|| convert_write_error(WriteError::LeaseNotHeld))?);
-                    let retry_window_s = self.chain_index.read_retained().retention.retry_window_s;
-                    expired_keys.check_key(identity.key_hash, age, retry_window_s)?;
+                    check_key(expired_keys, identity.key_hash).inspect_err(|problem| {
+                        needs_tombstone =
+                            problem.status == 422 && !expired_keys.contains_key(identity.key_hash);
+                    })?;
                 }
                 if let Some(problem) = refusal {
                     return Err(*problem);
@@ -256,12 +285,24 @@ impl WriteAdmitter {
                     .map_err(convert_write_error)
             },
         );
-        admission.or_else(|refusal| match (refusal, lookup_generation.filter(|_| self.router.is_some())) {
-            (Refusal::Other(problem), Some(generation)) if matches!(problem.status, 400 | 413 | 422) => {
-                self.confirm_refusal(problem, generation)
+        admission.or_else(|refusal| {
+            let key = unqueued.and_then(|request| request.idempotency_key).unwrap_or_default();
+            match (refusal, lookup_generation) {
+                (Refusal::Other(problem), Some(generation)) if needs_tombstone => {
+                    self.commit_refusal(problem, key, generation)
+                }
+                (Refusal::Other(problem), Some(generation))
+                    if self.router.is_some() && matches!(problem.status, 400 | 413 | 422) =>
+                {
+                    self.confirm_refusal(problem, generation)
+                }
+                // An attempt whose deadline has passed in the gateway gets 503, as it does without a tombstone.
+                (Refusal::KeyExpired, _) => {
+                    check_key(&self.table.get_expired_keys(), ShortHash::hash_key(&key))?;
+                    Refusal::KeyExpired.into_admission(key)
+                }
+                (refusal, _) => refusal.into_admission(key),
             }
-            (refusal, _) => refusal
-                .into_admission(unqueued.and_then(|request| request.idempotency_key).unwrap_or_default()),
         })
     }
 }

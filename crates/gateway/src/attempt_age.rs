@@ -1,7 +1,8 @@
 //! Refuses an attempt whose key may have been saved and then forgotten, which only happens with `retain`.
 //!
 //! An attempt has one deadline, the end of its write's retry window, and is refused if a `KeyHorizon` is later.
-//! So none is admitted after its key was forgotten, or after a later attempt of its write has got 422.
+//! So none is admitted after its key was forgotten, or after a later attempt of its write has got 422. A delay before the
+//! gateway is not visible here: the tombstone of that 422 refuses such an attempt.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -88,7 +89,7 @@ impl AttemptAge {
         };
         last_refusal_us.fetch_max(now_us, Ordering::Relaxed);
         Err(create_expired_key(format!(
-            "the first attempt preceded this one by {age_ms} ms, so its key may have expired; read the log to learn whether the write was saved"
+            "the first attempt preceded this one by {age_ms} ms, so its key may have expired; read the log to learn whether the write was saved, and otherwise use a new key"
         )))
     }
 }

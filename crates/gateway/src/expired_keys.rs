@@ -42,6 +42,10 @@ impl ExpiredKeys {
         })
     }
 
+    pub fn contains_key(&self, key_hash: ShortHash) -> bool {
+        self.hashes.find_position(key_hash.0).is_some()
+    }
+
     /// Fails if a key that the index lacks is or may be that of a removed request.
     pub fn check_key(
         &self,

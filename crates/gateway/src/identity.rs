@@ -33,6 +33,13 @@ pub(crate) struct RequestIdentity {
     pub records_hash: ShortHash,
 }
 
+impl RequestIdentity {
+    /// That of a *tombstone*: a request without records, which keeps every later attempt with its key from being saved.
+    pub fn for_tombstone(key_hash: ShortHash) -> Self {
+        Self { key_hash, records_hash: ShortHash::hash_records([]) }
+    }
+}
+
 /// A committed request with an idempotency key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct SavedRequest {
@@ -40,6 +47,12 @@ pub(crate) struct SavedRequest {
     pub receipt: Receipt,
     /// The producer of its batch.
     pub producer: ProducerId,
+}
+
+impl SavedRequest {
+    pub fn is_tombstone(&self) -> bool {
+        self.receipt.record_count == 0
+    }
 }
 
 /// Of the requests with one key, the one that answers an attempt with `records_hash` through gateway `origin`.

@@ -273,6 +273,7 @@ fn start_gateway(
     Ok(Gateway {
         producer,
         gateway_count,
+        empty_shards_root: seal_batch(&committee, &[])?.shard_tree.get_root(),
         payloads: PayloadStore::new(
             committee,
             client.clone(),

@@ -14,7 +14,7 @@ use wildgate_node::{NodeReport, SUPERSESSION_COUNTER};
 use wildgate_payload::{DecodedBatch, LabelFilter};
 use wildgate_server::{ChainIndex, LogSource, Readiness, Store};
 use wildgate_types::{
-    BatchHeader, Block, BlsSignature, CommitProof, Height, History, Position, ProducerId, Round,
+    BatchHeader, Block, BlsSignature, CommitProof, Digest, Height, History, Position, ProducerId, Round,
 };
 
 use crate::activity::ActivityLog;
@@ -30,6 +30,8 @@ use crate::write_trace::WriteTracer;
 pub(crate) struct Gateway {
     pub producer: ProducerId,
     pub gateway_count: u16,
+    /// That of a batch without requests.
+    pub empty_shards_root: Digest,
     pub client: Client,
     pub chain_index: Arc<ChainIndex>,
     pub log: Arc<LocalLog>,
@@ -57,9 +59,9 @@ impl Gateway {
         }
     }
 
-    /// Whether a gateway has written records in the batch. Embedded clients have their own idempotency keys.
+    /// Whether a gateway has written records or tombstones in the batch. Embedded clients have their own idempotency keys.
     pub fn is_gateway_batch(&self, header: &BatchHeader) -> bool {
-        header.producer.0 < self.gateway_count && header.record_count > 0
+        header.producer.0 < self.gateway_count && header.shards_root != self.empty_shards_root
     }
 
     pub fn has_gateway_records(&self, block: &Block) -> bool {

@@ -18,6 +18,7 @@ use wildgate_client::{SharedReceipt, WriteError};
 use wildgate_node::tracer::get_monotonic_time_us;
 use wildgate_types::{Height, Position, ProducerId, Round};
 
+use crate::attempt_age::create_expired_key;
 use crate::expired_keys::ExpiredKeys;
 use crate::identity::{IndexUpdate, RequestIdentity, SavedRequest, ShortHash, select_saved_request};
 use crate::key_files::KeyFiles;
@@ -57,7 +58,7 @@ pub(crate) struct SavedWrite {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum KeyState {
     New,
-    /// The key is queued, or saved with other records.
+    /// The key is queued, saved with other records, or has a tombstone.
     Known,
     Saved(Receipt),
 }
@@ -100,25 +101,35 @@ pub(crate) enum Refusal {
     /// The key is queued with other records, which may never be saved.
     #[from(skip)]
     KeyQueued(SharedReceipt),
+    /// The key has a committed tombstone.
+    #[from(skip)]
+    KeyExpired,
     Other(Problem),
 }
 
 impl Refusal {
     pub fn into_admission(self, key: String) -> Result<Admission, Problem> {
-        let describe_reuse = move |receipt| {
+        let describe_reuse = |key: &str, receipt| {
             let detail = format!("Idempotency-Key {key:?} was already used with other records");
             Problem::create_unprocessable(ProblemCode::IdempotencyKeyReused, Some(receipt), detail)
         };
         match self {
-            Self::KeyReused(receipt) => Err(describe_reuse(receipt)),
+            Self::KeyReused(receipt) => Err(describe_reuse(&key, receipt)),
             Self::KeyQueued(receipt) => {
-                let problem = receipt.wait_for_receipt().map(|receipt| {
+                let problem = receipt.wait_for_receipt().map(move |receipt| {
                     let detail =
                         "this gateway has dropped a write with the same Idempotency-Key and other records";
-                    receipt.map_or_else(|| Problem::create_unavailable(detail), describe_reuse)
+                    receipt.map_or_else(
+                        || Problem::create_unavailable(detail),
+                        |receipt| describe_reuse(&key, receipt),
+                    )
                 });
                 Ok(Admission::Refused(problem.boxed().shared()))
             }
+            Self::KeyExpired => Err(create_expired_key(format!(
+                "a retry with Idempotency-Key {key:?} was refused after retry_window_s, so no further attempt is saved; \
+                 read the log to learn whether the write was saved, and otherwise use a new key"
+            ))),
             Self::Other(problem) => Err(problem),
         }
     }
@@ -158,10 +169,21 @@ enum Lookup<'a> {
         records_hash: ShortHash,
         receipt: SharedReceipt,
     },
-    /// Not empty.
+    /// Not empty, and without a tombstone.
     Saved(Vec<SavedRequest>),
+    Tombstone {
+        is_committed: bool,
+    },
     /// The key stays new while this guard is held.
     New(MutexGuard<'a, TableState>),
+}
+
+impl Lookup<'_> {
+    /// `requests` must not be empty. An index file can keep a tombstone below the floor, beside a later write with its key.
+    fn from_saved(mut requests: Vec<SavedRequest>) -> Self {
+        requests.retain(|request| !request.is_tombstone());
+        if requests.is_empty() { Self::Tombstone { is_committed: true } } else { Self::Saved(requests) }
+    }
 }
 
 impl WriteTable {
@@ -175,6 +197,10 @@ impl WriteTable {
         let former = &mut self.0.lock().expired_keys;
         keys.last_refusal_us = former.last_refusal_us.clone();
         std::mem::replace(former, keys.into())
+    }
+
+    pub fn get_expired_keys(&self) -> Arc<ExpiredKeys> {
+        self.0.lock().expired_keys.clone()
     }
 
     pub fn get_expiry_height(&self) -> Height {
@@ -218,6 +244,8 @@ impl WriteTable {
                 Ok(Admission::Pending(receipt))
             }
             Lookup::Pending { receipt, .. } => Err(Refusal::KeyQueued(receipt)),
+            Lookup::Tombstone { is_committed: true } => Err(Refusal::KeyExpired),
+            Lookup::Tombstone { is_committed: false } => Err(create_undecided_key().into()),
             Lookup::Saved(requests) => {
                 let saved = select_saved_request(requests, identity.records_hash, write.origin)
                     .expect("`Lookup::Saved` is not empty");
@@ -233,6 +261,7 @@ impl WriteTable {
     pub fn get_key_state(&self, identity: RequestIdentity, origin: ProducerId) -> Result<KeyState, Problem> {
         let receipt = match self.look_up_key(identity.key_hash)? {
             Lookup::New(_) => return Ok(KeyState::New),
+            Lookup::Tombstone { .. } => None,
             Lookup::Pending { records_hash, receipt } => {
                 receipt.get_result().flatten().filter(|_| records_hash == identity.records_hash)
             }
@@ -251,6 +280,9 @@ impl WriteTable {
         let (mut state, mut searched_version) = (self.0.lock(), None);
         loop {
             if let Some((records_hash, receipt)) = state.by_key.get(&key_hash).cloned() {
+                if records_hash == RequestIdentity::for_tombstone(key_hash).records_hash {
+                    return Ok(Lookup::Tombstone { is_committed: receipt.get_result().flatten().is_some() });
+                }
                 return Ok(Lookup::Pending { records_hash, receipt });
             }
             let needs_read = |index: &&KeyFiles| {
@@ -258,12 +290,18 @@ impl WriteTable {
             };
             let Some(index) = state.index.as_ref().filter(needs_read).cloned() else {
                 let requests = state.add_unstored_requests(key_hash, Vec::new());
-                return Ok(if requests.is_empty() { Lookup::New(state) } else { Lookup::Saved(requests) });
+                return Ok(if requests.is_empty() {
+                    Lookup::New(state)
+                } else {
+                    Lookup::from_saved(requests)
+                });
             };
             searched_version = Some(state.index_version);
             match MutexGuard::unlocked(&mut state, || index.find_requests(key_hash)) {
                 Ok(requests) if requests.is_empty() => {}
-                Ok(requests) => return Ok(Lookup::Saved(state.add_unstored_requests(key_hash, requests))),
+                Ok(requests) => {
+                    return Ok(Lookup::from_saved(state.add_unstored_requests(key_hash, requests)));
+                }
                 Err(error) => {
                     let problem = Problem::create_unavailable(&error);
                     state.lookup_error = Some(error);
@@ -363,6 +401,10 @@ pub(crate) fn create_unknown_outcome(cause: impl std::fmt::Display) -> Problem {
     Problem::new(StatusCode::GATEWAY_TIMEOUT, format!("{cause}; retry with the same Idempotency-Key"))
 }
 
+pub(crate) fn create_undecided_key() -> Problem {
+    Problem::create_unavailable("the answer depends on a concurrent attempt with the same Idempotency-Key")
+}
+
 pub(crate) fn create_overload(detail: impl ToString) -> Problem {
     Problem::new(StatusCode::TOO_MANY_REQUESTS, detail).with_retry_after(1)
 }
@@ -434,5 +476,30 @@ mod tests {
         table.evict_keys(&update.requests);
         assert!(table.0.lock().by_key.is_empty());
         assert_eq!(retry_write(&table), [200, 422]);
+    }
+
+    #[test]
+    fn tombstone_admits_no_attempt_and_is_no_receipt_at_any_stage() {
+        let directory = tempfile::tempdir().unwrap();
+        let (table, index) = (WriteTable::default(), KeyFiles::open(directory.path(), Height(0)).unwrap());
+        table.set_complete_index(index.clone(), 1);
+        let (identity, origin) = (RequestIdentity::for_tombstone(ShortHash::hash_key("a")), ProducerId(0));
+        let create_write = || NewWrite { identity: Some(identity), draw_rounds: Vec::new(), origin };
+        let assert_refusal = |status: u16| {
+            assert_eq!(admit_write(&table, "a", "1", Some(SharedReceipt::create_channel().1)), status);
+            // An attempt with invalid records has the identity of a tombstone.
+            assert!(table.admit_write(create_write(), |_, _| unreachable!()).is_err());
+            assert!(table.get_key_state(identity, origin).unwrap() == KeyState::Known);
+        };
+        let (reply, receiver) = SharedReceipt::create_channel();
+        assert!(matches!(table.admit_write(create_write(), |_, _| Ok(receiver)), Ok(Admission::New(_))));
+        assert_refusal(503);
+        reply.send_receipt(Receipt { record_count: 0, ..RECEIPT });
+        assert_refusal(422);
+        let mut update = IndexUpdate::default();
+        table.take_saved_writes(&mut update, origin, 10);
+        index.write_update(&update, crate::key_index::tests::create_checkpoint(Height(2))).unwrap();
+        table.evict_keys(&update.requests);
+        assert_refusal(422);
     }
 }

@@ -23,7 +23,7 @@ const TARGET_PAYLOAD_BYTES: usize = MIB;
 const MAX_BATCH_BYTES: usize = 4 * MIB;
 
 pub(crate) struct QueuedWrite<Reply> {
-    /// It has no records if the write only advances a round, forces a draw or confirms the lease.
+    /// It has no records if the write only advances a round, forces a draw, confirms the lease or is a tombstone.
     pub request: Request,
     pub instruction: Option<Box<ForcedOutcome>>,
     pub reply: Reply,
@@ -209,6 +209,18 @@ impl<Reply> WriteQueue<Reply> {
         self.push_control_write(None, reply)
     }
 
+    /// Saves a request with `idempotency_key` and no records, in the tenure `generation` or never.
+    pub fn push_tombstone(
+        &mut self,
+        idempotency_key: String,
+        generation: u64,
+        reply: Reply,
+    ) -> Result<(), WriteError> {
+        self.check_lease(generation)?;
+        let request = Request { idempotency_key: Some(idempotency_key), records: Vec::new() };
+        self.push_without_records(request, None, reply)
+    }
+
     /// `reply` gets a receipt without records, and this producer then knows all that was committed before this call.
     pub fn push_barrier(&mut self, reply: Reply) -> Result<(), WriteError> {
         self.push_control_write(None, reply)
@@ -229,12 +241,21 @@ impl<Reply> WriteQueue<Reply> {
         instruction: Option<Box<ForcedOutcome>>,
         reply: Reply,
     ) -> Result<(), WriteError> {
+        self.push_without_records(Request { idempotency_key: None, records: Vec::new() }, instruction, reply)
+    }
+
+    fn push_without_records(
+        &mut self,
+        request: Request,
+        instruction: Option<Box<ForcedOutcome>>,
+        reply: Reply,
+    ) -> Result<(), WriteError> {
         self.get_closing_error().map_or(Ok(()), Err)?;
+        let key_bytes = request.idempotency_key.as_ref().map_or(0, String::len);
         let byte_count =
-            instruction.as_deref().map_or(0, ForcedOutcome::count_bytes) + REQUEST_OVERHEAD_BYTES;
+            key_bytes + instruction.as_deref().map_or(0, ForcedOutcome::count_bytes) + REQUEST_OVERHEAD_BYTES;
         self.check_capacity(byte_count)?;
         self.byte_count += byte_count;
-        let request = Request { idempotency_key: None, records: Vec::new() };
         self.writes.push_back(QueuedWrite { request, instruction, reply, byte_count });
         Ok(())
     }

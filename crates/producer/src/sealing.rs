@@ -51,7 +51,7 @@ impl<Reply> SealJob<Reply> {
             (request, (record_count, reply))
         };
         let (mut requests, replies): (Vec<_>, _) = self.writes.into_iter().map(split_write).unzip();
-        requests.retain(|request| !request.records.is_empty());
+        requests.retain(|request| !request.records.is_empty() || request.idempotency_key.is_some());
         let list_records = || requests.iter().flat_map(|request| &request.records);
         let draws = BatchDraws {
             rounds: list_records().filter_map(Record::get_draw_round).collect(),

@@ -213,7 +213,7 @@ fn the_directory_stays_within_its_size_and_copies_of_it_start_at_the_retained_po
     assert_eq!(network.get_json("/v1/status")["retry_window_s"], 1);
     assert!(network.run_successfully(&["status"]).contains("a retry is exactly-once for 1 s"));
     let problem: Value =
-        post_record(url, record_count).header("Wildgate-Retry-Age", 1_001).send().unwrap().json().unwrap();
+        post_record(url, u64::MAX).header("Wildgate-Retry-Age", 1_001).send().unwrap().json().unwrap();
     assert_eq!(problem["code"], "retry_window_expired");
     let report = run_audit(&network, record_count);
     assert_eq!(report["promises"][6]["detail"], format!("{record_count} idempotency keys, none saved twice"));
