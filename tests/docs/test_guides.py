@@ -117,6 +117,22 @@ def test_examples_do_what_the_guide_says(page: Path, shell: Shell) -> None:
         shell.run_script(f"{RUN_APP_SUITE} --allow-forced-draws -- pytest")
 
 
+def run_recipe(shell: Shell, name: str, scenario: str) -> None:
+    (shell.directory / "scenario.toml").write_text(scenario)
+    command = "wildgate run --validators 4 --scenario scenario.toml --fail-on-findings"
+    shell.run_script(f"{command} -- python -B {shlex.quote(str(RECIPES / name))}")
+
+
+def test_client_of_several_gateways_has_no_finding(shell: Shell) -> None:
+    run_recipe(shell, "several_gateways.py", 'preset = "app-suite"\ngateways = 2\n')
+
+
+def test_game_with_the_settings_of_the_guide_has_no_finding(shell: Shell) -> None:
+    blocks = list_blocks(REPOSITORY / "docs/guides/findings.md")
+    [scenario] = (block.text for block in blocks if block.get_file_name() == "poker.toml")
+    run_recipe(shell, "poker.py", scenario)
+
+
 def test_examples_of_the_sdk_reference_run(shell: Shell) -> None:
     blocks = list_blocks(REPOSITORY / "docs/reference/sdks.md")
     script, test = (block.text for block in blocks if block.language == "python")

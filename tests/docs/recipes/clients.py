@@ -1,14 +1,30 @@
 """The recipes of docs/guides/clients.md. `snippets` has that guide's Python blocks."""
 
 import json
+import os
 import sqlite3
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from plain_http import CONNECTION_ERRORS, RETRY_DELAY_S, open_connection, send_request, submit_record, wait_for_retry
 from snippets import apply_bets, claim_table, client, get_current_term
 
+from wildgate import Client, Network, UnknownOutcomeError
+
 INSTANCES = ["north", "south", "west"]
+
+
+def check_repeat_after_unknown_outcome():
+    """`app-suite` alone does not reach the guide's `except` branch."""
+    bet = {"kind": "bet", "key": "table/7", "data": {"player": "dora", "cents": 100}}
+    with (
+        Network.attach().inject_fault("lose_response", key="table/7", retry_window="1h"),
+        pytest.raises(UnknownOutcomeError) as raised,
+    ):
+        Client(os.environ["WILDGATE_URL"], timeout_s=5).submit_records([bet])
+    client.submit_records([bet], idempotency_key=raised.value.idempotency_key)
+    assert [record["data"] for record in client.read_records(key="table/7")].count(bet["data"]) == 1
 
 
 def check_checkpoint():
@@ -97,6 +113,7 @@ def check_operation_with_two_writes():
     assert [write.result()[0] for write in writes] == [200, 200]
 
 
+check_repeat_after_unknown_outcome()
 check_checkpoint()
 check_claims()
 check_plain_claims()
