@@ -7,6 +7,8 @@ import contextlib
 import json
 import os
 import signal
+import socket
+import struct
 import subprocess
 import sys
 import time
@@ -354,7 +356,6 @@ def test_false_bet_after_draw_on_paused_single_gateway(run, padding_bytes):
     run.assert_no_finding(*["bet_after_draw"] * bool(padding_bytes))
 
 
-@pytest.mark.open_bug("the late bet is only suspected")
 def test_old_burst_hides_late_bet(run):
     run.inject_fault("beacon_stall")
     event = {"kind": "chat", "data": {}}
@@ -384,6 +385,46 @@ def test_old_burst_hides_late_bet(run):
     assert verdicts in ({"bet_after_draw": 1}, {"suspected bet_after_draw": 1})
     # The gateway has read every byte of the burst before the draw, so the trace lacks no attempt.
     assert "bet_after_draw" in verdicts, "the late bet is only suspected"
+
+
+def send_burst(run, connection, last_bytes=b""):
+    """Fills the connection's buffer, and reads the receipts of the complete writes."""
+    with pause_nodes(run, "validators", range(4)):
+        connection.send(
+            4 * encode_write_request(run, [{"kind": "chat", "data": {}}], padding_bytes=12_000) + last_bytes
+        )
+        run.wait_for_events("gap_start", cause="unread_bytes")
+    read_receipts(connection, 4)
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_served_burst_hides_no_late_bet_on_another_connection(run, is_closed):
+    run.inject_fault("beacon_stall")
+    with open_connection(run.get_url()) as connection:
+        send_burst(run, connection)
+        if is_closed:
+            connection.sock.shutdown(socket.SHUT_WR)
+        gap_count = len(run.list_events("gap_start", cause="unread_bytes"))
+        assert wait_until(lambda: len(run.list_events("gap_revocation")) == gap_count, 30), "a gap is not revoked"
+        run.save_draw("spin")
+        time.sleep(MAX_RECOVERY_S)
+        run.save_records()
+        assert get_verdicts(run.finish_run()) == {"bet_after_draw": 1}
+
+
+def test_burst_that_is_reset_within_a_timely_bet_proves_no_retry_late(run):
+    run.inject_fault("beacon_stall")
+    with open_connection(run.get_url()) as connection:
+        request = encode_write_request(run, [BET], idempotency_key="bet")
+        send_burst(run, connection, request[:-2])
+        # The read of this byte empties the socket.
+        connection.send(request[-2:-1])
+        run.wait_for_events("gap_end", cause="unread_bytes")
+        connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    run.save_draw("spin")
+    time.sleep(MAX_RECOVERY_S)
+    run.save_records(key="bet")
+    assert get_verdicts(run.finish_run()) == {"suspected bet_after_draw": 1}
 
 
 def send_bet_behind_held_write(run, connection, is_chunked, is_late):

@@ -176,16 +176,43 @@ pub(crate) struct InputTimes {
     /// From `prepare_read`: a time at which the socket's receive window may already have been closed.
     closed_window_time: Option<Instant>,
     unread_gap: Option<UnreadGap>,
+    /// `None` while there is an `unread_gap`.
+    ended_gap: Option<EndedGap>,
 }
 
 /// While it exists, a connection may have requests that the trace lacks.
-struct UnreadGap;
+struct UnreadGap {
+    start_time: Instant,
+}
+
+/// An `UnreadGap` whose requests the connection may not have served yet. It stays a gap if the connection ends first.
+struct EndedGap {
+    start_time: Instant,
+    /// A time between its `GapStart` and its `GapEnd`, which identifies it in the trace.
+    open_time: Instant,
+    /// Until then, the client may send bytes that a closed receive window has held.
+    flow_control_end: Instant,
+    /// The end of the input that the client may have sent during the gap; `None` until all of that is read.
+    end_offset: Option<u64>,
+}
+
+impl EndedGap {
+    fn record_revocation(self) {
+        record_event(Event::GapRevocation { age_us: self.open_time.elapsed().as_micros() as u64 });
+    }
+}
 
 impl UnreadGap {
     fn start_gap(start_time: Instant) -> Self {
         let age_us = start_time.elapsed().as_micros() as u64;
         record_event(Event::GapStart { cause: GapCause::UnreadBytes, age_us });
-        Self
+        Self { start_time }
+    }
+
+    fn end_gap(self) -> EndedGap {
+        let open_time = Instant::now();
+        let flow_control_end = open_time + MAX_RECOVERY_DURATION;
+        EndedGap { start_time: self.start_time, open_time, flow_control_end, end_offset: None }
     }
 }
 
@@ -254,7 +281,12 @@ impl InputTimes {
             backlog.advance_reception(byte_count, queued_count, find_earliest_arrival(read_time));
             let is_drained = queued_count == 0;
             backlog.record_read(byte_count, is_drained, read_time);
-            self.unread_gap.take_if(|_| is_drained);
+            if is_drained {
+                self.end_unread_gap();
+            }
+        }
+        if let Some(gap) = self.ended_gap.as_mut().filter(|_| byte_count == capacity) {
+            gap.flow_control_end = gap.flow_control_end.max(read_time + MAX_RECOVERY_DURATION);
         }
         let may_be_held =
             self.backlog.as_ref().is_some_and(|backlog| backlog.may_hold_input(earliest_arrival));
@@ -280,7 +312,9 @@ impl InputTimes {
     /// The connection has put `byte_count` bytes of its own before its unconsumed input.
     pub fn record_prefix(&mut self, byte_count: usize) {
         let chunk_offsets = self.chunks.iter_mut().map(|chunk| &mut chunk.end_offset);
-        for offset in chunk_offsets.chain([&mut self.end_offset, &mut self.reported_offset]) {
+        let gap_offset = self.ended_gap.as_mut().and_then(|gap| gap.end_offset.as_mut());
+        for offset in chunk_offsets.chain([&mut self.end_offset, &mut self.reported_offset]).chain(gap_offset)
+        {
             *offset += byte_count as u64;
         }
     }
@@ -289,7 +323,50 @@ impl InputTimes {
     pub fn record_full_buffer(&mut self) {
         let start_time = self.update_backlog(Instant::now());
         self.backlog.get_or_insert_with(|| Backlog::new(start_time)).is_drained = false;
+        // The new gap takes over the requests of the previous one.
+        let start_time = self.ended_gap.as_ref().map_or(start_time, |gap| gap.start_time.min(start_time));
         self.unread_gap.get_or_insert_with(|| UnreadGap::start_gap(start_time));
+        self.revoke_ended_gap();
+    }
+
+    fn end_unread_gap(&mut self) {
+        if let Some(gap) = self.unread_gap.take() {
+            self.ended_gap = Some(gap.end_gap());
+        }
+    }
+
+    /// The connection has served every request, and has read a FIN. Unlike a reset, that follows all the client's bytes.
+    pub fn record_end_of_input(&mut self) {
+        self.end_unread_gap();
+        self.revoke_ended_gap();
+    }
+
+    fn revoke_ended_gap(&mut self) {
+        self.ended_gap.take().into_iter().for_each(EndedGap::record_revocation);
+    }
+
+    /// Call it between two requests. Revokes the last gap if the connection has served all that the client may have
+    /// sent during it. Returns the time at which a connection without further input must call it again.
+    pub fn revoke_served_gap(&mut self, socket: impl AsFd, unconsumed_count: usize) -> Option<Instant> {
+        let gap = self.ended_gap.as_mut()?;
+        if gap.end_offset.is_none() {
+            if Instant::now() < gap.flow_control_end {
+                return Some(gap.flow_control_end);
+            }
+            gap.end_offset = (ioctl_fionread(socket) == Ok(0)).then_some(self.end_offset);
+        }
+        if gap.end_offset? <= self.end_offset - unconsumed_count as u64 {
+            self.revoke_ended_gap();
+        }
+        None
+    }
+
+    /// The connection has consumed all its input, and its socket is empty.
+    pub fn clear_input(&mut self) {
+        self.end_unread_gap();
+        let ended_gap =
+            self.ended_gap.take().map(|gap| EndedGap { end_offset: gap.end_offset.map(|_| 0), ..gap });
+        *self = Self { ended_gap, ..Self::default() };
     }
 
     /// How many of the last `unconsumed_count` bytes have the arrival time of their first. hyper reads only if it has no
@@ -385,7 +462,7 @@ pub(crate) fn measure_max_age() -> Duration {
 
 #[cfg(test)]
 mod tests {
-    use std::io::Write;
+    use std::io::{Read, Write};
     use std::net::{TcpListener, TcpStream};
     use std::os::unix::net::UnixStream;
 
@@ -460,6 +537,31 @@ mod tests {
             let is_early = times.chunks[1].earliest_arrival <= drain_time;
             assert_eq!(is_early, is_held, "byte_count={byte_count}, delay_ms={delay_ms}");
         }
+    }
+
+    #[test]
+    fn gap_is_revoked_only_after_flow_control_has_ended_and_its_input_is_served() {
+        let (mut times, (mut socket, mut client)) = (InputTimes::default(), UnixStream::pair().unwrap());
+        times.record_full_buffer();
+        times.record_read(&socket, 10, usize::MAX);
+        let end_time = Instant::now() + Duration::from_secs(3_600);
+        times.ended_gap.as_mut().unwrap().flow_control_end = end_time;
+        times.clear_input();
+        assert_eq!(times.revoke_served_gap(&socket, 0), Some(end_time));
+
+        times.ended_gap.as_mut().unwrap().flow_control_end = Instant::now();
+        client.write_all(b"held").unwrap();
+        times.revoke_served_gap(&socket, 0);
+        assert!(times.ended_gap.is_some(), "the socket has unread bytes");
+
+        socket.read_exact(&mut [0; 4]).unwrap();
+        times.record_read(&socket, 4, usize::MAX);
+        times.revoke_served_gap(&socket, 1);
+        assert!(times.ended_gap.is_some(), "a request of the gap is not served");
+
+        times.record_read(&socket, 7, usize::MAX);
+        times.revoke_served_gap(&socket, 7);
+        assert!(times.ended_gap.is_none(), "later input has kept the gap");
     }
 
     #[test]

@@ -185,14 +185,17 @@ impl Connection<'_> {
         loop {
             // Empty lines before a request are no part of it (RFC 9112, section 2.2), so its age excludes them.
             self.input.drain(..self.input.iter().take_while(|byte| matches!(byte, b'\r' | b'\n')).count());
+            let revocation_time = self.input_times.revoke_served_gap(&self.stream, self.input.len());
             if !self.input.is_empty() {
                 break;
             }
             let time = Instant::now();
             self.idle_start_time = plain_path.map(|_| time);
-            if time >= header_deadline || !self.read_until(1, header_deadline - time).await? {
+            if time >= header_deadline {
                 return Err(ConnectionEnd::Closed);
             }
+            let deadline = revocation_time.map_or(header_deadline, |time| header_deadline.min(time.into()));
+            self.read_until(1, deadline - time).await?;
         }
         self.idle_start_time = None;
         self.input_times.start_request(self.input.len());
@@ -353,11 +356,14 @@ impl Connection<'_> {
             let mut buffer = ReadBuf::new(if is_head { &mut buffer[..UPLOAD_HEAD_BYTES] } else { buffer });
             let Poll::Ready(result) = Pin::new(&mut self.stream).poll_read(context, &mut buffer) else {
                 if self.input.is_empty() {
-                    self.input_times = InputTimes::default();
+                    self.input_times.clear_input();
                 }
                 return Poll::Pending;
             };
             if result.is_err() || buffer.filled().is_empty() {
+                if result.is_ok() && self.idle_start_time.is_some() {
+                    self.input_times.record_end_of_input();
+                }
                 return Poll::Ready(Err(ConnectionEnd::Closed));
             }
             self.idle_start_time = None;

@@ -133,8 +133,8 @@ mod tests {
     fn error_names_its_line() {
         let error = read_entries(&format!("\n{}", &LINES[..LINES.len() - 4])).unwrap_err();
         assert_eq!(error.to_string(), "line 4: EOF while parsing a string at column 50");
-        let header = r#"{"time_us":0,"node":"supervisor","event":"header","format_version":2,"fault_limit":1,"ignore":[],"ignore_kinds":[],"bet_kinds":[],"scope":[]}"#;
+        let header = r#"{"time_us":0,"node":"supervisor","event":"header","format_version":3,"fault_limit":1,"ignore":[],"ignore_kinds":[],"bet_kinds":[],"scope":[]}"#;
         let error = read_entries(header).unwrap_err();
-        assert_eq!(error.to_string(), "line 1: format_version is 2; this release reads up to 1");
+        assert_eq!(error.to_string(), "line 1: format_version is 3; this release reads up to 2");
     }
 }

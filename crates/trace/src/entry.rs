@@ -124,6 +124,10 @@ pub enum Event {
     },
     /// The app has exited, or the network stops. A later request revokes it.
     AppExit,
+    /// The gap with `UnreadBytes` that was open `age_us` ago has hidden no request that the trace still lacks.
+    GapRevocation {
+        age_us: u64,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]

@@ -18,4 +18,4 @@ pub use crate::entry::*;
 pub use crate::user_agent::{INTERNAL_USER_AGENT, SDK_USER_AGENT, is_app_request, is_sdk_request};
 
 /// Of `trace.jsonl`.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;

@@ -11,6 +11,8 @@ use crate::FindingSettings;
 
 /// The app's backoff after attempts that a gap has hidden is at most this.
 pub(super) const GAP_BACKOFF_US: u64 = 30 * SECOND_US;
+/// Bounds the number of revoked gaps.
+const REVOKED_MERGE_DISTANCE_US: u64 = SECOND_US;
 const OPEN_END_US: u64 = u64::MAX;
 
 pub(super) struct Gap {
@@ -19,11 +21,18 @@ pub(super) struct Gap {
     pub times_us: Range<u64>,
     /// The `GapStart` entries without a `GapEnd`.
     depth: u32,
+    /// The `GapStart` entries without a `GapRevocation`.
+    unrevoked_count: u64,
 }
 
 impl Gap {
     pub fn is_open(&self) -> bool {
         self.depth > 0
+    }
+
+    /// Whether the trace has all requests that arrived during it, although some were recorded late.
+    pub fn is_revoked(&self) -> bool {
+        self.unrevoked_count == 0
     }
 }
 
@@ -91,6 +100,7 @@ impl Context {
                 self.start_gap(node, cause, start_us)
             }
             Event::GapEnd { cause } => self.end_gap(node, cause, time_us),
+            Event::GapRevocation { age_us } => self.revoke_gap(node, time_us.saturating_sub(age_us)),
             Event::FaultStart { fault, description, effect } => {
                 self.faults.insert(fault, Fault { description, effect, times_us: time_us..OPEN_END_US });
             }
@@ -130,18 +140,30 @@ impl Context {
             }
         }
         let is_nested = cause == GapCause::UnreadBytes;
-        // No rule can tell gaps that are this close from one.
-        let merge_distance_us = if is_nested { GAP_BACKOFF_US } else { 0 };
         let last_index = self.gaps.iter().rposition(|gap| (gap.node, gap.cause) == (node, cause));
-        let is_continued =
-            |gap: &Gap| gap.is_open() || start_us < gap.times_us.end.saturating_add(merge_distance_us);
+        let is_continued = |gap: &Gap| {
+            let merge_distance_us = match is_nested {
+                true if gap.is_revoked() => REVOKED_MERGE_DISTANCE_US,
+                // No rule can tell gaps that are this close from one.
+                true => GAP_BACKOFF_US,
+                false => 0,
+            };
+            gap.is_open() || start_us < gap.times_us.end.saturating_add(merge_distance_us)
+        };
         let index = last_index.filter(|index| is_continued(&self.gaps[*index])).unwrap_or_else(|| {
-            self.gaps.push(Gap { node, cause, times_us: start_us..OPEN_END_US, depth: 0 });
+            self.gaps.push(Gap {
+                node,
+                cause,
+                times_us: start_us..OPEN_END_US,
+                depth: 0,
+                unrevoked_count: 0,
+            });
             self.gaps.len() - 1
         });
         let gap = &mut self.gaps[index];
         gap.times_us = gap.times_us.start.min(start_us)..OPEN_END_US;
         gap.depth = if is_nested { gap.depth + 1 } else { 1 };
+        gap.unrevoked_count += 1;
         self.crash_indexes.extend((cause == GapCause::Crash).then_some((node, index)));
     }
 
@@ -151,6 +173,14 @@ impl Context {
         {
             gap.depth -= 1;
             gap.times_us.end = if gap.is_open() { OPEN_END_US } else { gap.times_us.end.min(end_us) };
+        }
+    }
+
+    fn revoke_gap(&mut self, node: Node, time_us: u64) {
+        let mut gaps =
+            self.gaps.iter_mut().filter(|gap| (gap.node, gap.cause) == (node, GapCause::UnreadBytes));
+        if let Some(gap) = gaps.rfind(|gap| gap.times_us.start <= time_us) {
+            gap.unrevoked_count = gap.unrevoked_count.saturating_sub(1);
         }
     }
 

@@ -238,6 +238,52 @@ fn gap_before_the_draw_may_hide_a_timely_attempt() {
 }
 
 #[test]
+fn ended_gap_hides_no_attempt_once_each_of_its_connections_has_revoked_it() {
+    for (gap_count, revoking_node, level) in
+        [(1, GATEWAY, Proven), (2, GATEWAY, Suspected), (1, OTHER_GATEWAY, Suspected)]
+    {
+        let mut trace = Trace::new();
+        (0..gap_count).for_each(|_| trace.add_gap(GATEWAY, GapCause::UnreadBytes, 100));
+        trace.save_record(create_draw("a", 2));
+        trace.add_entry(revoking_node, Event::GapRevocation { age_us: 0 });
+        trace.advance_time(2_000);
+        trace.save_record(create_bet("t", 1));
+        // A later gap must not extend the revoked one.
+        trace.add_gap(GATEWAY, GapCause::UnreadBytes, 100);
+        assert_eq!(trace.finish_app(), list_late_bet(Some(level)), "{gap_count} {revoking_node:?}");
+    }
+}
+
+#[test]
+fn revocation_applies_to_the_gap_of_its_age() {
+    for (age_ms, level) in [(1_050, Proven), (41_150, Suspected)] {
+        let mut trace = Trace::new();
+        trace.add_gap(GATEWAY, GapCause::UnreadBytes, 100);
+        trace.advance_time(40_000);
+        trace.add_gap(GATEWAY, GapCause::UnreadBytes, 100);
+        trace.advance_time(1_000);
+        trace.add_entry(GATEWAY, Event::GapRevocation { age_us: age_ms * 1_000 });
+        trace.save_record(create_draw("a", 2));
+        trace.advance_time(100);
+        trace.save_record(create_bet("t", 1));
+        assert_eq!(trace.finish_app(), list_late_bet(Some(level)), "age_ms={age_ms}");
+    }
+}
+
+#[test]
+fn bet_within_a_revoked_gap_may_be_a_retry() {
+    let mut trace = Trace::new();
+    trace.start_gap(GATEWAY, GapCause::UnreadBytes);
+    trace.save_record(create_draw("a", 2));
+    trace.advance_time(100);
+    trace.save_record(create_bet("t", 1));
+    trace.advance_time(100);
+    trace.add_entry(GATEWAY, Event::GapEnd { cause: GapCause::UnreadBytes });
+    trace.add_entry(GATEWAY, Event::GapRevocation { age_us: 0 });
+    assert_eq!(trace.finish_app(), list_late_bet(Some(Suspected)));
+}
+
+#[test]
 fn retry_of_a_pipelined_bet_is_not_proven_late_after_a_crash() {
     for (key, is_read, expected) in
         [(Some("bet"), true, None), (None, true, Some(Suspected)), (Some("bet"), false, Some(Suspected))]

@@ -125,10 +125,14 @@ impl Bet {
     /// `None` if it is timely.
     fn check_bet(&self, draw: &SavedDraw, has_other_draw: bool, context: &Context) -> Option<OpenFact> {
         let timing = self.timing.check_timing(draw);
-        let start_us = self.timing.first.arrival.earliest_us.saturating_sub(GAP_BACKOFF_US);
+        let arrival_us = self.timing.first.arrival.earliest_us;
+        let start_us = arrival_us.saturating_sub(GAP_BACKOFF_US);
         let end_us = draw.get_closing_time().latest_us.saturating_add(ARRIVAL_TOLERANCE_US);
-        let may_hide_attempt =
-            context.list_gaps(start_us..end_us).any(|gap| gap.cause != GapCause::Pause || gap.is_open());
+        let may_hide_attempt = context.list_gaps(start_us..end_us).any(|gap| match gap.cause {
+            GapCause::Pause => gap.is_open(),
+            // An equal bet that is recorded after this one is not among its `other_attempts`.
+            _ => !gap.is_revoked() || arrival_us < gap.times_us.end,
+        });
         Some(match timing {
             Timing::Timely => return None,
             Timing::Uncertain if check_attempt(self.timing.first, draw) == timing => {
