@@ -78,6 +78,30 @@ def test_failure():
     assert "faults selected" not in output
 
 
+@pytest.mark.parametrize("fixture_name", ["wildgate_network", "wildgate_fresh_network"])
+def test_failed_test_on_a_private_network_has_its_faults_and_findings_on_undeclared_keys(tmp_path, fixture_name):
+    (tmp_path / "test_app.py").write_text(f"""
+import pytest, urllib3
+
+@pytest.mark.parametrize("key", ["passed", "failed"])
+def test_bet({fixture_name}, key):
+    network = {fixture_name}
+    network.client.submit_records([{{"kind": "open", "key": "declared", "data": key}}])
+    body = {{"records": [{{"kind": "bet", "key": key, "data": 1}}]}}
+    with network.inject_fault("lose_response", mode="504", count=1):
+        for _ in range(2):
+            urllib3.request("POST", network.read_descriptor()["gateway_url"] + "/v1/records", json=body, timeout=60)
+    assert key == "passed"
+""")
+    command = [sys.executable, "-m", "pytest", "--tb=short", "--wildgate-validators=4", "test_app.py"]
+    output = run_process(*command, cwd=tmp_path).stdout
+    require_setup("1 failed, 1 passed" in output, output)
+    section = output.partition("- wildgate network -")[2].partition("\n=")[0]
+    assert 'key "failed"' in section, "the test lacks its fault"
+    assert "finding duplicate_write" in section, "the test lacks its finding"
+    assert '"passed"' not in section
+
+
 @pytest.mark.open_bug("the test lacks its fault")
 def test_fault_on_an_undeclared_key_belongs_to_the_only_test(run):
     start_time = time.monotonic() - 30

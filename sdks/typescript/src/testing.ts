@@ -80,5 +80,7 @@ export async function runWithFreshNetwork<T>(
   callback: (network: Network) => T | Promise<T>,
 ): Promise<T> {
   const network = await Network.start(options);
-  return runWithDiagnostics(network, callback).finally(network.close);
+  // No other test uses the network, and a test that reports no keys gets all requests since its start.
+  const runCallback = () => activeKeySet.run(new KeySet(), callback, network);
+  return runWithDiagnostics(network, runCallback).finally(network.close);
 }

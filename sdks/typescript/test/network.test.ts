@@ -136,6 +136,17 @@ test("a connected network writes and injects faults", () =>
     );
   }));
 
+test("a failure with a fresh network shows the faults on a key that no client has used", async () => {
+  const result = runWithFreshNetwork({ validators: 4 }, async (network) => {
+    await network.client.submitRecords([{ kind: "bet", key: "own", data: 1 }]);
+    await network.startFault({ type: "lose_response", mode: "504" });
+    const body = JSON.stringify({ records: [{ kind: "bet", key: "other", data: 1 }] });
+    const url = `${network.readDescriptor().gateway_url}/v1/records`;
+    assert.equal((await fetch(url, { method: "POST", body })).status, 200);
+  });
+  await assert.rejects(result, { name: "AssertionError", message: /lose_response.*key "other"/ });
+});
+
 test("a failure with a fresh network shows its seed and faults", async () => {
   const result = runWithFreshNetwork({ validators: 4, seed: 12 }, async (network) => {
     await network.startFault({ type: "beacon_stall", operators: [1] });

@@ -11,6 +11,7 @@ import time
 from collections.abc import Generator, Iterator
 from contextlib import nullcontext
 from typing import Any
+from weakref import WeakSet
 
 import pytest
 
@@ -32,6 +33,8 @@ MAX_NODE_ID_LENGTH = 500
 
 # The latest value of each fixture that provides a network.
 networks_by_fixture: dict[str, Network] = {}
+# Those that a fixture has started. This process runs one test at a time, so no concurrent test uses them.
+private_networks: WeakSet[Network] = WeakSet()
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -59,6 +62,8 @@ def wildgate_network(pytestconfig: pytest.Config) -> Iterator[Network]:
         )
     with Network.attach_or_start(**options) as network:
         networks_by_fixture["wildgate_network"] = network
+        if not has_enclosing_network():
+            private_networks.add(network)
         yield network
 
 
@@ -77,6 +82,7 @@ def wildgate_fresh_network(request: pytest.FixtureRequest) -> Iterator[Network]:
     networks_by_fixture.pop("wildgate_fresh_network", None)
     with Network.start(**options) as network:
         networks_by_fixture["wildgate_fresh_network"] = network
+        private_networks.add(network)
         yield network
 
 
@@ -99,7 +105,8 @@ def pytest_runtest_protocol(item: pytest.Item) -> Iterator[None]:
 
 def report_to_network(network: Network | None, item: pytest.Item, is_failed: bool) -> str | None:
     """`None` stands for the network of the enclosing `wildgate run`."""
-    keys = list(active_key_sets[-1].keys)
+    # A test without keys gets all requests since its start.
+    keys = [] if is_failed and network in private_networks else list(active_key_sets[-1].keys)
     try:
         with nullcontext(network) if network else Network.attach() as target:
             duration_s = time.monotonic() - vars(item)["_wildgate_start_time"]
