@@ -224,6 +224,22 @@ if has_fault("drop_request") or (os.path.exists("runs") and not has_fault("fault
     assert (exit_code, ["without faults" in failure["note"] for failure in report["failures"]]) == (3, [True])
 
 
+def test_load_that_starts_after_the_first_run_makes_no_timeout_a_hang(explore_app):
+    """The sleep is that load. It slows the run without faults as much as the one that times out."""
+    source = """
+save_bet()
+is_delayed = has_fault("delay_receipt", "1500ms")
+if is_delayed or (os.path.exists("runs") and not has_fault("faults")):
+    count_run()
+    time.sleep(8)
+if is_delayed:
+    raise TimeoutError
+"""
+    options = ["--seed=1", "--runs=0", "--long-delay=1500ms", "--jobs=4", "--run-timeout=2m", "--time-limit=6m"]
+    exit_code, report = explore_app(source, *options)
+    assert (exit_code, [failure["status"] for failure in report["failures"]]) == (0, ["timeout"])
+
+
 @pytest.mark.parametrize(("has_hang", "expected"), [(True, (4, ["reproduced"])), (False, (0, ["timeout"]))])
 def test_timeout_that_does_not_recur_hides_no_hang_under_the_same_type_of_fault(explore_app, has_hang, expected):
     source = f"""

@@ -77,6 +77,11 @@ impl Runner {
         schedule.estimate_max_added_time(&self.profile, round_wait) + 2 * period.mul_f64(round_count as f64)
     }
 
+    /// The longest run of a correct app under `schedule`, if a run without faults takes `baseline_duration`.
+    pub fn compute_explained_duration(&self, schedule: &Schedule, baseline_duration: Duration) -> Duration {
+        baseline_duration.mul_f64(MAX_SLOWDOWN) + self.estimate_max_added_time(schedule)
+    }
+
     /// `None` if `stop` has ended the run. It returns only after the run's processes have ended.
     pub async fn run_schedule(
         &self,
@@ -118,7 +123,7 @@ impl Runner {
             self.permits.record_duration(duration);
         }
         let explained_duration =
-            self.baseline_duration.unwrap_or(duration).mul_f64(MAX_SLOWDOWN) + added_time;
+            self.compute_explained_duration(schedule, self.baseline_duration.unwrap_or(duration));
         Ok(Some(RunResult {
             schedule: schedule.clone(),
             failures,

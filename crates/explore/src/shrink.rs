@@ -338,15 +338,29 @@ impl Shrinker<'_> {
         schedules: Vec<&Schedule>,
         is_alone: bool,
     ) -> Result<Option<Vec<RunResult>>> {
+        let mut results = finish_runs!(self.run_schedules(schedules, is_alone));
+        results.retain(|result| self.has_failure(result));
+        Ok(Some(results))
+    }
+
+    fn has_failure(&self, result: &RunResult) -> bool {
+        result.find_failure(&self.failure.group).is_some()
+    }
+
+    /// The results have the order of `schedules`.
+    async fn run_schedules(
+        &self,
+        schedules: Vec<&Schedule>,
+        is_alone: bool,
+    ) -> Result<Option<Vec<RunResult>>> {
         let options = RunOptions { test: self.failure.test.as_deref(), is_alone };
-        let mut results = finish_runs!(self.runner.run_schedules(schedules, options, self.stop));
+        let results = finish_runs!(self.runner.run_schedules(schedules, options, self.stop));
         // A selected test may fail only because it needs the tests before it.
         if self.failure.group.may_be_timeout() && options.test.is_none() {
             let has_other_failure =
                 |result: &&RunResult| result.failures.iter().any(|failure| !failure.group.may_be_timeout());
             self.other_results.borrow_mut().extend(results.iter().filter(has_other_failure).cloned());
         }
-        results.retain(|result| result.find_failure(&self.failure.group).is_some());
         Ok(Some(results))
     }
 
@@ -413,9 +427,12 @@ impl Shrinker<'_> {
             return Ok(Some(TimeoutCause::DelaysOrLoad));
         }
         let no_faults = schedule.replace_faults([]);
-        Ok(Some(match &finish_runs!(self.find_failed_runs(vec![schedule, &no_faults], true))[..] {
-            [result] if result.schedule == *schedule => {
-                if schedule.is_mild(&self.runner.profile) || !result.excess_duration.is_zero() {
+        Ok(Some(match &finish_runs!(self.run_schedules(vec![schedule, &no_faults], true))[..] {
+            [result, control] if self.has_failure(result) && !self.has_failure(control) => {
+                // The machine's load may have risen since the first run without faults.
+                let has_excess = !result.excess_duration.is_zero()
+                    && result.duration > self.runner.compute_explained_duration(schedule, control.duration);
+                if schedule.is_mild(&self.runner.profile) || has_excess {
                     TimeoutCause::App
                 } else if schedule.is_mild_per_key() {
                     TimeoutCause::AppOrKeyCount
@@ -423,7 +440,7 @@ impl Shrinker<'_> {
                     TimeoutCause::DelaysOrLoad
                 }
             }
-            [_, _] => TimeoutCause::Unknown,
+            [result, _] if self.has_failure(result) => TimeoutCause::Unknown,
             _ => TimeoutCause::DelaysOrLoad,
         }))
     }
