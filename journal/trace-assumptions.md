@@ -54,6 +54,16 @@ A later tester proposed one rule for each row. None was built, because each take
 
 So these findings stay proven, and their text now states the assumption and the remedy. A test for each checks that the remedy works; for the storm it had not.
 
+The tester's four scripts expect no proven finding without a declaration, so they still fail. Two tests replace each. The first has the script's requests, and expects the proven finding
+with its assumption, and none with the remedy. The second applies the remedy on a real network. They are weaker than the scripts, which no checker can pass while it proves the defects above.
+
+| The script's app | In the checker | On a network |
+|---|---|---|
+| [A bet on the next hand](bugs/next-hand-bet-is-proven-late.md) | `bet_on_the_next_hand_needs_a_scope` | `test_bet_on_the_next_hand_with_a_scope` |
+| [Heartbeats](bugs/heartbeats-are-proven-findings.md) | `heartbeats_without_retries_need_ignore_kinds` | `test_ignored_heartbeats_without_retries` |
+| [A lookup after an equal record](bugs/lookup-after-equal-record-is-proven-duplicate.md) | `lookup_after_an_equal_record_of_another_player_needs_operations` | `test_lookup_after_an_equal_record_of_another_operation` |
+| [Tasks that give up](bugs/tasks-that-give-up-are-proven-storm.md) | `tasks_that_share_a_key_and_give_up_need_operations` | `test_tasks_with_operations_that_give_up_at_a_refusal` |
+
 Nine other false findings had three causes, and none needed an assumption:
 
 | Cause | Findings | Rule now |
