@@ -55,7 +55,7 @@ A later tester proposed one rule for each row. None was built, because each take
 So these findings stay proven, and their text now states the assumption and the remedy. A test for each checks that the remedy works; for the storm it had not.
 
 The tester's four scripts expect no proven finding without a declaration, so they still fail. Two tests replace each. The first has the script's requests, and expects the proven finding
-with its assumption, and none with the remedy. The second applies the remedy on a real network. They are weaker than the scripts, which no checker can pass while it proves the defects above.
+with its assumption, and no proven one with the remedy. The second applies the remedy on a real network. They are weaker than the scripts, which no checker can pass while it proves the defects above.
 
 | The script's app | In the checker | On a network |
 |---|---|---|

@@ -44,7 +44,8 @@ pub enum FindingName {
     /// The app never learned the outcome of a write, by a retry or by reading it back
     ///
     /// It is only suspected if a read served the write, or while the app may still retry: for 1.2 s, or three
-    /// times its longest pause. It is also only suspected if a truncated response had status 200, or if another
+    /// times its longest pause. It stays suspected if its test fails in that time, since a test's timeout ends
+    /// its requests. It is also only suspected if a truncated response had status 200, or if another
     /// record with its `kind` and `key` may have replaced it, unless it is a bet or a draw. A write that the app
     /// cancels within 1 s is not abandoned.
     AbandonedWrite,

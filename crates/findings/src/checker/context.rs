@@ -248,6 +248,13 @@ impl Context {
         Some(unix_ms.saturating_add_signed(time_us.wrapping_sub(*reading_us).cast_signed() / 1_000))
     }
 
+    /// Whether a test that may have sent a request on `keys` at `time_us` has ended with a failure within `end_times_us`.
+    pub fn has_failed_test(&self, keys: &[&str], time_us: u64, end_times_us: Range<u64>) -> bool {
+        let mut tests =
+            self.tests.iter().filter(|test| test.is_failed && end_times_us.contains(&test.end_us));
+        tests.any(|test| attribute_request(&self.tests, keys, time_us, self.exit_us.is_some()).has_test(test))
+    }
+
     /// The test that sent a request on `keys` at `time_us`. All tests are known once the app has exited.
     pub fn find_test(&self, keys: &[&str], time_us: u64) -> Option<String> {
         attribute_request(&self.tests, keys, time_us, self.exit_us.is_some()).get_name().map(Into::into)

@@ -3,8 +3,9 @@
 //! `duplicate_write`: within 60 s of an unknown outcome, the app saved the same records again as another write. It is
 //! suspected if a page served the first copy in between, or if the app repeats those records anyway.
 //!
-//! `abandoned_write`: the app never got a saved write's receipt. It is suspected while the app may still retry, if a
-//! read that may be the writer's has served it, and if other records may replace it, as heartbeats do.
+//! `abandoned_write`: the app never got a saved write's receipt. It is suspected while the app may still retry, if its
+//! test fails in that time, if a read that may be the writer's has served it, and if other records may replace it, as
+//! heartbeats do.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -447,8 +448,8 @@ impl LostWrite {
         }
         let (node, end_us) = self.last_attempt;
         let pause_us = self.longest_pause_us.saturating_mul(3).max(MIN_RETRY_WAIT_US);
-        let may_retry =
-            self.open_count > 0 || report.now_us < context.compute_pause_end(node, end_us, pause_us);
+        let pause_end_us = context.compute_pause_end(node, end_us, pause_us);
+        let may_retry = self.open_count > 0 || report.now_us < pause_end_us;
         let retry_fact = may_retry.then_some("whether the app would still have retried");
         if may_retry {
             let name = if is_duplicated { FindingName::DuplicateWrite } else { FindingName::AbandonedWrite };
@@ -480,10 +481,18 @@ impl LostWrite {
         let read_fact = self.is_read.then_some("whether the writer sent a read that served its records");
         let recurrence_fact = is_replaceable
             .then_some("whether the app needs this write, since it saves such records at other times too");
+        // A runner ends a test that has timed out, with its requests, just before or after it reports the failure.
+        let check_test = || {
+            let (keys, start_us) =
+                (Vec::from_iter(attempt.list_keys()), end_us.saturating_sub(MIN_RETRY_WAIT_US));
+            context
+                .has_failed_test(&keys, attempt.time_us, start_us..pause_end_us)
+                .then_some("whether the app would have retried if its test had not failed")
+        };
         add_finding(
             report,
             FindingName::AbandonedWrite,
-            open_fact.or(read_fact).or(recurrence_fact).or(retry_fact),
+            open_fact.or(read_fact).or(recurrence_fact).or(retry_fact).or_else(check_test),
         );
     }
 

@@ -493,6 +493,24 @@ fn time_after_the_apps_exit_does_not_make_a_write_abandoned() {
 }
 
 #[test]
+fn failure_of_its_test_while_the_app_may_retry_leaves_a_write_suspected() {
+    for (failed_key, delay_ms, level) in [("t", 100, Suspected), ("t", 1_300, Proven), ("other", 100, Proven)]
+    {
+        let (mut trace, _) = lose_first_bets(&[1]);
+        trace.advance_time(delay_ms);
+        for key in ["t", "other"] {
+            let (keys, is_failed) = (vec![key.into()], key == failed_key);
+            trace.add_entry(
+                Node::Supervisor,
+                Event::Test { name: key.into(), keys, duration_ms: 5_000, is_failed },
+            );
+        }
+        trace.advance_time(5_000);
+        assert_eq!(trace.finish_app(), list_abandoned(level), "failed_key={failed_key}, delay_ms={delay_ms}");
+    }
+}
+
+#[test]
 fn step_of_the_wall_clock_changes_no_verdict_on_a_write() {
     for unix_ms in [0, 3_600_000] {
         let (mut trace, _) = lose_first_bets(&[1]);
@@ -522,7 +540,7 @@ fn finding_has_its_requests_and_is_selected_by_key() {
             name: "test_bet".into(),
             keys: vec!["table/*".into()],
             duration_ms: 5,
-            is_failed: true,
+            is_failed: false,
         },
     );
     trace.advance_time(1_200);
