@@ -94,3 +94,10 @@ Stalling whole processes found less than stalling every thread a little.
 
 One pass also logged the operands of each passed comparison, and each wait that used over 30% of its timeout. The least slack in a duration is that of a recovery on slow disks,
 6.4 s of 10 s, which its injected delays determine. The expected failure on a 4 Mbit/s uplink has a backlog of over 50 s, where 5 s suffice.
+
+## Beside other work, on shared cores
+
+| Symptom | Cause | Change |
+|---|---|---|
+| A launch on a full disk passed | The test [did not reach its subject](bugs/failed-launch-prevents-move.md#the-test-of-the-upgrade-did-not-reach-its-subject). | It requires the upgrade's own error. |
+| The floor of `retain` moved after a gateway's fault, once | The size moved it, at 30.6 of 30 MiB. The set-up's writes had outrun the audit, which has the lowest priority, and a crashed gateway then fetched its 6 MiB. | The set-up keeps its padding until the floor is stable. |
