@@ -115,3 +115,11 @@ The margin must come from the gateway's clock, since the guarantee relates the o
 
 A variant without clocks is sound: a draw is timely if all three operators had the commit before their signatures. But then any one operator decides the flag after the value is public, by answering or not,
 where it is now fixed. That trades a forfeited hand for a choice between outcomes, so we did not build it.
+
+A model fixer checked, by analysis only, whether the cost can be paid on the rare path alone. The time must be stored before the gateway is lost, so that needs a sign that precedes the loss:
+
+| Variant | Assessment |
+|---|---|
+| The gateway stores its reading on a quorum of validators while two operators fail to answer | It costs nothing on a healthy network, and would cover an outage of the operators. It needs new messages and a file on each validator, and an operator still cannot place that time among its early signatures. A gateway that stops before it sees the commit gives no such sign. |
+| The gateway states its reading in a header during that outage | The leader then chooses the flag again, by committing or dropping that header once the value is public. |
+| A successor asks the validators when they saw the commit | The question is rare, but each validator must have stored the time of every block with a draw. The flag would also depend on their clocks, which no rule reads. |

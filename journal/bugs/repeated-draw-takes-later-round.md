@@ -52,13 +52,36 @@ If nothing was stored before that attempt left, all requests and all state are e
 | The controller's plan | It ends with the launch, and would stop draws without a majority of machines, and put [its commit on a write's path](counted-fault-delays-other-writes.md). |
 | An ordinary record | It is the first prototype: programs read records that they never wrote. |
 
-So a fix needs a store that a quorum keeps, and a round trip to it before each keyed draw, which doubles that draw's latency. It was not built.
+So a fix needs a store that a quorum keeps, and a round trip to it before each keyed draw, which doubles that draw's latency.
 
 We first concluded that this needs a new format of the chain. A review found no way around the round trip, but two stores that need no such format:
 
 | Store | What it needs |
 |---|---|
-| A request with a key and no records | The payload's format already has it: such a request seals and decodes, alone or beside others, and takes no position. Release 0.5.0 has the same checks. The gateways and the audit skip the payload of a batch without records, so they would have to read it. Only the codec was tried. |
+| A request with a key and no records | The payload's format already has it: such a request seals and decodes, alone or beside others, and takes no position. Release 0.5.0 has the same checks. [Tombstones](delayed-attempt-is-saved-after-its-refusal.md#the-tombstone) now use it, and the attempt below did. |
 | A register on a quorum of validators, outside the chain | It is available whenever a draw can be saved. It needs messages, a file on each validator, and its own repair and snapshots. |
 
 A first attempt that passes a public `round` is the same ambiguity in the other direction. That draw is saved as `late`, which is true.
+
+## A binding in the log
+
+A model fixer built the first of those stores in the gateway and the Python SDK, in about 100 lines. Before a draw with the caller's key and no `on_round`, the SDK posted the key, the round and a random id of the call to a new route.
+The holder committed them as a request without records. A key's bindings were numbered, and only the call that had made all of them could change the round after `round_due`. Any other call got the bound round, and sent it with `allow_late`.
+
+It closes this bug for that call. The test above passed, and the round was also kept across a wipe of the gateway and across a takeover. On 4 validators and a busy machine, with three runs of 100 draws from four threads:
+
+| Case | Without the binding | With it |
+|---|---|---|
+| Median, periodic | 40 to 41 ms | 79 to 80 ms |
+| Median, on demand | 24 to 27 ms | 40 to 44 ms |
+| An invalid draw gets 400, and the app corrects it under its key | Timely | `late` |
+| Each attempt gets 429 until the call ends, and the app repeats it | Timely | `late` |
+| The call fails between the binding and the draw, and the app repeats it | Timely | `late` |
+| The call times out without a quorum | The gateway has queued the draw, and the error has its round | No draw is sent, and the error has no round |
+
+The three repeats were made once in each beacon mode, after the first round was public. The last row failed `test_repeated_key_waits_for_a_first_draw_that_is_not_saved_yet`. Three tests with scripted responses failed on the further request.
+
+It was not adopted. No attempt could have been saved in those three repeats, and an app that follows the guide forfeits each such hand. The `on_round` recipe has the same cost, but there the app has chosen it, and can delete the round after a refusal.
+A release of the binding would repair the 400. It cannot be committed while the gateway is down, nor by a client that has crashed. So the binding makes draws late in existing programs, to protect those that use a late draw's outcome and ignore the recipe.
+
+The invariant would also still fail for a generated key that is repeated without its round, and for plain HTTP, unless every draw paid for a binding. The other three SDKs were not changed, and neither was `retain` handled, which can remove a key's first binding before its last.
