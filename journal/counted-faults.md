@@ -40,4 +40,4 @@ Five machines in network namespaces had two gateways, and each fsync of a superv
 - Each gateway lets up to `count` requests wait, and only `count` of all are selected. The others pass late, which is the p99 above. With several targets, skipped requests wait too.
 - On several machines, a request that is selected on a sole gateway now waits for one or two commits, or once for 10 s if the controller is silent. Its `once_per_kind` is limited to 1,000 kinds.
 - A sole gateway that fails forgets the skips of its last commit, and the selections since the controller became unreachable.
-- A gateway that fails between a commit and the use of its turns [returns them when it restarts](bugs/crashed-gateway-loses-turns.md). With its machine it loses them, so the fault selects too few. [It still ends](bugs/exhausted-fault-stays-listed.md).
+- A gateway that fails between a commit and the use of its turns [returns them through its supervisor or its next process](bugs/crashed-gateway-loses-turns.md). With its machine it loses them, so the fault selects too few. [It still ends](bugs/exhausted-fault-stays-listed.md).

@@ -7,5 +7,5 @@
   A restarted gateway makes such a proposal at its first matching request.
 - **Rejected.** Summing the reports per boot misses those of the last moment before the reboot, and all of them if that machine was the controller. Showing unused turns in the status would claim that a fault had tested requests which it never affected.
 - **Cost.** Up to one more commit after each batch of turns. No request waits for it, but the next turn can queue behind it.
-- **Limits.** The unused turns were not given to later requests, [until a later fix](crashed-gateway-loses-turns.md). A gateway that never returns keeps the fault listed if it had such turns.
+- **Limits.** The unused turns were not given to later requests, [until a later fix](crashed-gateway-loses-turns.md). A gateway whose machine never returns keeps the fault listed if it had such turns.
 - **Tests.** `test_fault_ends_by_its_count_after_a_reboot_of_its_gateway`, and `unused_turn_is_final_only_after_a_restart_of_its_gateway` in the gateway.

@@ -59,8 +59,8 @@ def test_fault_ends_by_its_count_after_a_reboot_of_its_gateway(start_cluster):
     assert other_machine.list_started_faults()[0]["request_count"] in (3, 4)
 
 
-def crash_gateway_with_unused_turn(cluster):
-    """Gateway 0 is stopped while the controller commits its proposal. Returns the id of the crash."""
+def leave_unused_turn(cluster, kill_gateway=lambda pid: send_signal([pid], signal.SIGKILL)):
+    """Gateway 0 is stopped while the controller commits its proposal, and is then killed."""
     cluster.machines[0].read_descriptor()
     gateway_pid = require_setup(cluster.machines[0].get_pid(), "gateway 0 has no process")
     # No interface shows the proposals. These sleeps only decide whether a turn is unused.
@@ -72,8 +72,7 @@ def crash_gateway_with_unused_turn(cluster):
             time.sleep(0.3)
             send_signal([gateway_pid], signal.SIGSTOP)
         time.sleep(1)
-        send_signal([gateway_pid], signal.SIGKILL)
-    return cluster.inject_fault("gateway_crash", gateways=[0])
+        kill_gateway(gateway_pid)
 
 
 def count_refused_reads(cluster, index):
@@ -81,14 +80,12 @@ def count_refused_reads(cluster, index):
     return sum("refuse_read" in str(response.body) for response in responses)
 
 
-@pytest.mark.parametrize(
-    ("index", "is_restarted"),
-    [(0, True), (1, True), pytest.param(1, False, marks=pytest.mark.open_bug("turns are lost", is_intermittent=True))],
-)
+@pytest.mark.parametrize(("index", "is_restarted"), [(0, True), (1, True), (1, False)])
 def test_unused_turns_of_a_crashed_gateway_go_to_later_requests(cluster, index, is_restarted):
     cluster.inject_fault("refuse_read", count=4)
     require_setup(cluster.call_node("/v1/records").status == 503, "the read was not refused")
-    crash_id = crash_gateway_with_unused_turn(cluster)
+    leave_unused_turn(cluster)
+    crash_id = cluster.inject_fault("gateway_crash", gateways=[0])
     if is_restarted:
         cluster.end_fault(crash_id)
         cluster.retry_write().require_body()
@@ -98,8 +95,25 @@ def test_unused_turns_of_a_crashed_gateway_go_to_later_requests(cluster, index, 
         refusal_counts.append(count_refused_reads(cluster, index))
         return sum(refusal_counts) >= 3
 
-    assert wait_until(send_reads, 30 if is_restarted else 2), f"turns are lost: {sum(refusal_counts)} of 3 refusals"
+    assert wait_until(send_reads, 30), f"turns are lost: {sum(refusal_counts)} of 3 refusals"
     assert sum(refusal_counts) + count_refused_reads(cluster, index) == 3
+
+
+@pytest.mark.open_bug("turns are lost", is_intermittent=True)
+def test_unused_turns_of_a_lost_machine_go_to_later_requests(start_cluster):
+    cluster = start_cluster(4, "gateways = 2", validator_count=4)
+    cluster.retry_write().require_body()
+    cluster.inject_fault("refuse_read", count=4)
+    require_setup(cluster.call_node("/v1/records").status == 503, "the read was not refused")
+    leave_unused_turn(cluster, lambda _: cluster.machines[0].kill_processes())
+    cluster.retry_write(index=1).require_body()
+    refusal_counts = []
+
+    def send_reads():
+        refusal_counts.append(count_refused_reads(cluster, 1))
+        return sum(refusal_counts) >= 3
+
+    assert wait_until(send_reads, 10), f"turns are lost: {sum(refusal_counts)} of 3 refusals"
 
 
 @pytest.mark.parametrize(("gateway_count", "per_key"), [(1, False), (1, True), (2, False), (2, True)])

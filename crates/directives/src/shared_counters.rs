@@ -38,7 +38,7 @@ pub struct CounterShare {
     /// The turns of `COUNT_COUNTER_ID` that requests have used. The process may still return the others.
     #[serde(default)]
     pub request_count: u64,
-    /// Another process of `gateway` has settled the share since, so this one returns no further turn.
+    /// Another process of `gateway`, or its supervisor, has settled the share since, so this one returns no further turn.
     #[serde(default)]
     pub is_final: bool,
 }
@@ -77,6 +77,19 @@ impl SharedCounters {
             false => share.request_count,
         };
         self.shares.values().map(count_turns).sum()
+    }
+
+    /// The shares of `gateway` that are not final, by id, with their used turns. `read_used_turns` takes the ids of a share and a counter.
+    pub fn list_unsettled_shares(
+        &self,
+        gateway: u16,
+        mut read_used_turns: impl FnMut(u64, u64) -> Option<u64>,
+    ) -> BTreeMap<u64, UsedTurns> {
+        let shares = self.shares.iter().filter(|(_, share)| share.gateway == gateway && !share.is_final);
+        BTreeMap::from_iter(shares.map(|(&share_id, share)| {
+            let counter_ids = share.counts.keys().copied().chain([COUNT_COUNTER_ID]);
+            (share_id, counter_ids.filter_map(|id| Some((id, read_used_turns(share_id, id)?))).collect())
+        }))
     }
 
     /// Replaces the turns that the process of `share_id` has taken by those that its requests have used.

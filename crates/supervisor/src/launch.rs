@@ -312,6 +312,7 @@ impl Supervisor {
             result = self.follow_plan() => result,
             result = self.run_protocol() => result,
             result = self.collect_periodically() => result,
+            result = self.return_abandoned_turns() => result,
         }
     }
 

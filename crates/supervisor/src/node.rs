@@ -31,7 +31,7 @@ use wildgate_node::{NodeConfig, NodeReport, STATE_LOSS_COUNTER, ShareTenure, run
 use wildgate_scenario::fault::Disk;
 use wildgate_types::{Height, NodeKeys, Peer, Rank};
 
-use crate::gateway_files::prepare_start;
+use crate::gateway_files::{prepare_start, record_exit};
 use crate::log_watch::LogWatch;
 use crate::pair_keys::PairKeyIssuer;
 use crate::sockets::{Listeners, close_connections};
@@ -486,6 +486,8 @@ impl NodeTask {
         let Some(mut process) = self.process.take() else { return };
         if let Err(error) = process.child.kill().await {
             tracing::warn!(node = %self.config.identity, %error, "cannot kill the process");
+        } else {
+            record_exit(self.config.identity);
         }
         self.status.send_modify(|status| {
             status.min_vote = status.min_vote.max(process.trace.read_durable_vote());

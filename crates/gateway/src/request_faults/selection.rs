@@ -13,7 +13,7 @@ use wildgate_api::activity::{
 };
 use wildgate_directives::shared_counters::{COUNT_COUNTER_ID, Counts, add_counts};
 use wildgate_directives::{FaultId, NodeFaults, RequestAction, RequestFault, RequestLimit};
-use wildgate_node::node_process::counter_file::{CounterFile, Counters};
+use wildgate_node::node_process::counter_file::{CounterFile, Counters, hash_used_turns};
 use wildgate_node::tracer::record_event;
 use wildgate_node::{AppRecorder, get_unix_time_ms};
 use wildgate_trace::{Event, GapCause};
@@ -127,8 +127,7 @@ impl RequestSelector {
 
     fn get_plan_counters(&self, fault: &RequestFault) -> Option<Arc<PlanCounters>> {
         let read_used_turns = |share_id, counter_id| {
-            let id = hash_used_turns(share_id, counter_id);
-            self.change_counters(fault.id, None, |counters| counters.get_count(id))?.checked_sub(1)
+            self.change_counters(fault.id, None, |counters| counters.get_used_turns(share_id, counter_id))?
         };
         let known = fault.shared_counters.as_ref()?;
         Some(self.controller.get_counters(fault.id, known, &self.faults.borrow(), read_used_turns))
@@ -312,12 +311,6 @@ fn hash_skip_scope(fault: &RequestFault, request: &RequestSummary, labels: &Labe
     [Some("skip"), labels.kind.as_deref().filter(|_| fault.filter.once_per_kind)]
         .into_iter()
         .fold(subject, hash_text)
-}
-
-/// The id under which the counter file has 1 plus the turns of `counter_id` that the requests of a share have used.
-/// It has 0 if they are unknown, as after a reboot.
-fn hash_used_turns(share_id: u64, counter_id: u64) -> u64 {
-    hash_text(share_id ^ counter_id, Some("used"))
 }
 
 /// The id and the limit of each counter that the selection of `labels` raises.

@@ -13,8 +13,8 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use wildgate_directives::shared_counters::{
-    COUNT_COUNTER_ID, COUNTERS_PATH, CounterProposal, CounterResponse, CounterShare, Counts,
-    MAX_COUNTER_COUNT, SharedCounters, UsedTurns, add_counts,
+    COUNTERS_PATH, CounterProposal, CounterResponse, CounterShare, Counts, MAX_COUNTER_COUNT, SharedCounters,
+    UsedTurns, add_counts,
 };
 use wildgate_directives::{FaultId, NodeFaults};
 use wildgate_node::{INSTANCE_HEADER, NodeConfig, build_http_client};
@@ -166,17 +166,10 @@ impl PlanCounters {
     ) {
         let state = &mut *self.state.lock();
         state.update_latest(known);
-        let abandoned_shares = Vec::from_iter(
-            (state.latest.shares.iter())
-                .filter(|(id, share)| {
-                    **id != self.share_id && share.gateway == self.gateway && !share.is_final
-                })
-                .map(|(&share_id, share)| {
-                    let counter_ids = share.counts.keys().copied().chain([COUNT_COUNTER_ID]);
-                    let used_turns = counter_ids.filter_map(|id| Some((id, read_used_turns(share_id, id)?)));
-                    (share_id, UsedTurns::from_iter(used_turns))
-                }),
-        );
+        let read_abandoned_turns =
+            |share_id, id| (share_id != self.share_id).then(|| read_used_turns(share_id, id))?;
+        let mut abandoned_shares = state.latest.list_unsettled_shares(self.gateway, read_abandoned_turns);
+        abandoned_shares.remove(&self.share_id);
         for (share_id, used_turns) in abandoned_shares {
             state.latest.settle_share(share_id, &used_turns);
             let is_new = state.abandoned_shares.insert(share_id, used_turns).is_none();

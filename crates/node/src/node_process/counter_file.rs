@@ -32,6 +32,13 @@ pub fn create_counter_file() -> io::Result<File> {
     Ok(file)
 }
 
+/// The id under which the file has 1 plus the turns of `counter_id` that the requests of a share have used.
+/// It has 0 if they are unknown, as after a reboot.
+pub fn hash_used_turns(share_id: u64, counter_id: u64) -> u64 {
+    let digest = wildgate_types::hash_parts(&[&share_id.to_le_bytes(), &counter_id.to_le_bytes()]);
+    u64::from_le_bytes(std::array::from_fn(|index| digest.0[index]))
+}
+
 pub struct CounterFile(pub Arc<File>);
 
 pub struct Counters<'a> {
@@ -91,6 +98,11 @@ impl Counters<'_> {
 
     pub fn get_count(&mut self, id: u64) -> u64 {
         self.add_count(id, 0)
+    }
+
+    /// `None` if they are unknown. See [`hash_used_turns`].
+    pub fn get_used_turns(&mut self, share_id: u64, counter_id: u64) -> Option<u64> {
+        self.add_own_count(hash_used_turns(share_id, counter_id), 0).checked_sub(1)
     }
 }
 
