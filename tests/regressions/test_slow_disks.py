@@ -49,3 +49,19 @@ def test_vote_waits_for_its_offloaded_fsync(stack, create_network):
         network.retry_write(timeout_s=120).require_body()
         duration_s = time.monotonic() - start_time
         assert duration_s >= 2 * delay_s, f"a receipt took {duration_s:.2f} s, and each fsync {delay_s} s"
+
+
+@pytest.mark.needs("strace")
+@pytest.mark.parametrize("system_call", ["io_submit", "io_getevents", "io_destroy"])
+def test_network_commits_if_a_sandbox_denies_asynchronous_io(stack, create_network, system_call):
+    """Of 16 validators, a quorum includes followers."""
+    prefix = ["strace", "-f", "--seccomp-bpf", "-o", "/dev/null"]
+    prefix += ["-e", f"trace={system_call}", "-e", f"inject={system_call}:error=EPERM"]
+    network = create_network()
+    launcher = stack.enter_context(start_process(*prefix, *network.build_command("up", "--json", "--validators", 16)))
+    stack.callback(network.stop_nodes)
+    descriptor_line = launcher.stdout.readline()
+    assert descriptor_line, "the network did not become ready"
+    network.descriptor = json.loads(descriptor_line)
+    network.retry_write().require_body()
+    assert network.call_control("/v1/machine/failure-logs").require_body() == []

@@ -48,11 +48,14 @@ struct Completion {
 struct Context(libc::c_ulong);
 
 impl Context {
-    /// `None` if a sandbox refuses the call, or `fs.aio-max-nr` is reached.
+    /// `None` if a sandbox refuses `io_setup` or `io_getevents`, or `fs.aio-max-nr` is reached.
     fn create_context() -> Option<Self> {
         let mut id: libc::c_ulong = 0;
         // SAFETY: the kernel writes only `id`.
-        (unsafe { libc::syscall(libc::SYS_io_setup, 1_usize, &raw mut id) } == 0).then(|| Self(id))
+        let context =
+            (unsafe { libc::syscall(libc::SYS_io_setup, 1_usize, &raw mut id) } == 0).then(|| Self(id))?;
+        // After `io_submit` it is too late to fall back. With a minimum count of 0, the call does not wait.
+        read_completion(id, 0).is_ok().then_some(context)
     }
 }
 
@@ -125,6 +128,18 @@ pub fn write_durably(file: &File, slice: IoSlice<'_>, offset: u64) -> Option<io:
     unsafe { run_request(request) }
 }
 
+/// Takes one completion from the context `id`. Waits for it unless `min_count` is 0.
+fn read_completion(id: libc::c_ulong, min_count: usize) -> io::Result<Option<Completion>> {
+    let (mut completion, no_timeout) = (Completion::default(), std::ptr::null::<libc::timespec>());
+    // SAFETY: the kernel writes at most one `Completion`.
+    match unsafe {
+        libc::syscall(libc::SYS_io_getevents, id, min_count, 1_usize, &raw mut completion, no_timeout)
+    } {
+        ..0 => Err(io::Error::last_os_error()),
+        count => Ok((count == 1).then_some(completion)),
+    }
+}
+
 /// Submits `request` and waits for its result.
 ///
 /// # Safety
@@ -136,16 +151,16 @@ unsafe fn run_request(mut request: Request) -> Option<io::Result<usize>> {
     if unsafe { libc::syscall(libc::SYS_io_submit, id, 1_usize, requests.as_mut_ptr()) } != 1 {
         return None;
     }
-    let (mut completion, no_timeout) = (Completion::default(), std::ptr::null::<libc::timespec>());
-    // SAFETY: the kernel writes at most one `Completion`.
-    while unsafe {
-        libc::syscall(libc::SYS_io_getevents, id, 1_usize, 1_usize, &raw mut completion, no_timeout)
-    } != 1
-    {
-        // A return would free the buffers during the write, and leave this completion to the next request.
-        let error = io::Error::last_os_error();
-        assert!(error.kind() == io::ErrorKind::Interrupted, "io_getevents failed after io_submit: {error}");
-    }
+    let completion = loop {
+        match read_completion(id, 1) {
+            Ok(Some(completion)) => break completion,
+            // A return would free the buffers during the write, and leave this completion to the next request.
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => {
+                panic!("io_getevents failed after io_submit: {error}")
+            }
+            _ => {}
+        }
+    };
     Some(
         usize::try_from(completion.result)
             .map_err(|_| io::Error::from_raw_os_error(-completion.result as i32)),
