@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
+use wildgate_types::limits::{SEGMENT_BLOCK_COUNT, SEGMENT_BYTES};
 use wildgate_types::{
     Block, CommitProof, CommittedSegment, Height, History, Message, Peer, ProducerId, Progress,
     QuorumCertificate, SyncInfo, SyncResponse,
@@ -45,6 +45,7 @@ pub(crate) fn read_segment(
 
 /// `committed` with the uncommitted blocks up to the one that `certificate` certifies, unless `committed` ends below them.
 /// A follower adds that block's descendants up to its last vote, since the requester may have verified a higher certificate.
+/// They are optional, so they end before the uncommitted blocks exceed `SEGMENT_BYTES`.
 pub(crate) fn build_sync_response(
     context: &Context,
     certificates: &Certificates,
@@ -54,10 +55,17 @@ pub(crate) fn build_sync_response(
     let height = certificates.get_chain().get_height();
     let is_truncated =
         committed.as_ref().is_some_and(|segment| segment.proof.get_committed_height() < height);
-    let path = certificates.find_path(certificate.vote.block).unwrap_or_default();
+    let mut path = certificates.find_path(certificate.vote.block).unwrap_or_default();
     let last_vote = certificates.get_safety().get_last_vote().filter(|_| !context.is_leader());
     let voted_path = last_vote.and_then(|vote| certificates.find_path(vote.block));
-    let path = voted_path.filter(|voted| count_shared_blocks(voted, &path) == path.len()).unwrap_or(path);
+    if let Some(voted_path) = voted_path.filter(|voted| count_shared_blocks(voted, &path) == path.len()) {
+        let mut byte_count = 0;
+        let fitting_blocks = voted_path.into_iter().take_while(|block| {
+            byte_count += block.count_encoded_bytes();
+            byte_count <= SEGMENT_BYTES
+        });
+        path.extend(fitting_blocks.skip(path.len()));
+    }
     let uncommitted = path.into_iter().filter(|_| !is_truncated).cloned().collect();
     let sync_info =
         SyncInfo { highest_certificate: certificate.clone(), ..certificates.build_sync_info(context.view) };

@@ -61,6 +61,18 @@ fn blocks_up_to_the_last_vote_count_toward_the_budget_of_repeated_blocks() {
 }
 
 #[test]
+fn blocks_up_to_the_last_vote_end_at_the_size_of_a_segment() {
+    let outcome = ForcedOutcome { key: "k".to_owned(), outcome: vec![0; 32_000], record_index: None };
+    let expected_count = limits::SEGMENT_BYTES / outcome.count_bytes();
+    let mut fixture = Fixture::new(Setup { forced_outcomes: vec![outcome], ..Setup::new(10, 9) });
+    (0..50).for_each(|_| fixture.propose_block(true));
+    assert_eq!(fixture.list_sent("vote").len(), 50);
+    fixture.deliver_message(2, Message::SyncRequest { first_height: Height(1) });
+    let Some(Message::SyncResponse(response)) = fixture.get_last_message() else { panic!("no response") };
+    assert_eq!(response.uncommitted.len(), expected_count);
+}
+
+#[test]
 fn request_for_the_blocks_of_a_later_view_replaces_the_status_request() {
     let mut fixture = Fixture::new(Setup { epoch_length: 8, ..Setup::new(10, 9) });
     (0..9).for_each(|_| _ = fixture.build_block(0, Vec::new()));

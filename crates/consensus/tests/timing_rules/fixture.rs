@@ -20,6 +20,8 @@ pub struct Setup {
     pub is_first_start: bool,
     /// The rank of the last vote in the stored state, which has no certificate.
     pub last_voted: Option<Rank>,
+    /// Of each batch.
+    pub forced_outcomes: Vec<ForcedOutcome>,
 }
 
 impl Setup {
@@ -32,6 +34,7 @@ impl Setup {
             beacon_mode,
             is_first_start: true,
             last_voted: None,
+            forced_outcomes: Vec::new(),
         }
     }
 }
@@ -63,6 +66,7 @@ pub struct Fixture {
     schedule: Schedule,
     history: MemoryHistory,
     last_header: Option<BatchHeader>,
+    forced_outcomes: Vec<ForcedOutcome>,
 }
 
 pub fn get_view(attempt: u32) -> View {
@@ -80,8 +84,22 @@ impl Fixture {
     }
 
     pub fn new(setup: Setup) -> Self {
-        let Setup { validator_count, attempt, epoch_length, beacon_mode, is_first_start, last_voted } = setup;
-        let parameters = Parameters { epoch_length, beacon_mode, ..Parameters::new(validator_count, 1_000) };
+        let Setup {
+            validator_count,
+            attempt,
+            epoch_length,
+            beacon_mode,
+            is_first_start,
+            last_voted,
+            forced_outcomes,
+        } = setup;
+        let allow_forced_draws = !forced_outcomes.is_empty();
+        let parameters = Parameters {
+            epoch_length,
+            beacon_mode,
+            allow_forced_draws,
+            ..Parameters::new(validator_count, 1_000)
+        };
         let genesis = generate_genesis(SEED, Digest::default(), parameters, validator_count as u16, 3);
         let committee = Arc::new(Committee::new(genesis).unwrap());
         let schedule = Schedule::new(&committee, Epoch(0), None);
@@ -111,6 +129,7 @@ impl Fixture {
             schedule,
             history,
             last_header: None,
+            forced_outcomes,
         };
         fixture.handle_input(Input::Timer);
         fixture
@@ -224,6 +243,7 @@ impl Fixture {
             draw_count,
             shards_root: shards.get_root(),
             clock: Some(ProducerClock::default()),
+            forced_outcomes: self.forced_outcomes.clone(),
             ..BatchHeader::default()
         };
         let keys = NodeKeys::derive_from_seed(SEED, Peer::Producer(ProducerId(0)));
