@@ -222,7 +222,7 @@ The series above has all changes and the fixes of losses and wrong answers toget
   It was not profiled, and no machine with a single core was timed. There the saving would be smaller.
 - **A vote's time on disk has doubled,** to 1.1 and 1.4 ms. It now includes the time until a kernel worker has run.
 - **Most networks take 5 to 10 MiB more.**
-- **A validator's stream catches up at half the rate:** about 200,000 records/s instead of 430,000, with 4 validators on one core. The core is mostly idle meanwhile, and the gap disappears under `perf record`. It was not bisected.
+- **A validator's stream catches up at half the rate:** about 200,000 records/s instead of 430,000, with 4 validators on one core. The core is mostly idle meanwhile, and the gap disappears under `perf record`. The cause was [a rate limit](bugs/throttled-stream-of-small-network.md), which is fixed.
 - **Single runs:** `game-1-core` had 270 ms instead of 240, and `game-readers` 90 instead of 85, both with more failed turns. `hide_block` had 190 ms instead of 163, which is its median, `combined` 211 instead of 193, and `split_views` 4 to 5% more in two runs.
   The last voter of the launch on 4 cores took twice as long.
 

@@ -54,6 +54,7 @@ pub struct RateLimits {
     byte_share_divisor: u32,
     /// Zero if this node is an operator.
     message_interval: Duration,
+    message_burst: Duration,
     block_credit: Duration,
 }
 
@@ -74,7 +75,17 @@ impl RateLimits {
             Peer::Operator(_) => Duration::ZERO,
         };
         let byte_share_divisor = validator_count.min(4 * u32::from(committee.get_parameters().data_shards));
-        Self { validator_count, byte_share_divisor, message_interval, block_credit: Duration::ZERO }
+        // With a smaller burst, a validator that fetches payloads just above the rate would get only the burst per retry.
+        let min_burst =
+            if matches!(identity, Peer::Producer(_)) { Self::RETRY_INTERVAL } else { Duration::ZERO };
+        let message_burst = (message_interval * MESSAGE_BURST_COUNT).clamp(min_burst, MAX_MESSAGE_BURST);
+        Self {
+            validator_count,
+            byte_share_divisor,
+            message_interval,
+            message_burst,
+            block_credit: Duration::ZERO,
+        }
     }
 
     /// Allows each validator further messages, for blocks that this validator has proposed or this producer has seen
@@ -97,8 +108,7 @@ impl RateLimits {
     }
 
     pub(crate) fn is_message_rate_exceeded(&self, budget: &PeerBudget, now: Duration) -> bool {
-        let message_burst = MAX_MESSAGE_BURST.min(self.message_interval * MESSAGE_BURST_COUNT);
-        !budget.messages.compute_wait(now + self.block_credit, message_burst).is_zero()
+        !budget.messages.compute_wait(now + self.block_credit, self.message_burst).is_zero()
     }
 
     pub(crate) fn compute_max_lossless_count(&self) -> usize {
@@ -214,6 +224,32 @@ mod tests {
         let request = Message::StatusRequest { nonce: 0 };
         assert_eq!(measure_rate(Peer::Operator(OperatorIndex(0)), &request, 0, 0), 1_111);
         assert_eq!(measure_rate(Peer::Producer(ProducerId(0)), &request, 1_000_000, 0), 100_000);
+    }
+
+    #[test]
+    fn throttled_validator_reaches_its_message_rate_at_a_producer() {
+        for validator_count in [4, 10, 25, 100] {
+            let parameters = Parameters::new(validator_count.into(), 0);
+            let genesis = generate_genesis(1, ByteArray([0; 32]), parameters, validator_count, 1);
+            let limits = RateLimits::new(&Committee::new(genesis).unwrap(), Peer::Producer(ProducerId(0)));
+            let (mut budget, mut message_count) = (PeerBudget::default(), 0);
+            let start_time = Duration::from_secs(1);
+            let mut now = start_time;
+            while now < start_time + Duration::from_secs(SECOND_COUNT.into()) {
+                if limits.is_exceeded(&budget, now) {
+                    now += RateLimits::RETRY_INTERVAL;
+                } else {
+                    limits.charge_message(&mut budget, VALIDATOR, now, &Message::StatusRequest { nonce: 0 });
+                    message_count += 1;
+                }
+            }
+            let (rate, expected) =
+                (message_count / SECOND_COUNT, PRODUCER_MESSAGE_RATE / u32::from(validator_count));
+            assert!(
+                rate.abs_diff(expected) <= 2,
+                "rate is {rate} with {validator_count} validators; expected {expected}"
+            );
+        }
     }
 
     #[test]
