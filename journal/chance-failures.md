@@ -55,7 +55,7 @@ CI then failed twice on a virtual machine without AVX-512, whose host withholds 
 | Test | Assumption | Change |
 |---|---|---|
 | Faulty leaders after a partition | A poll every 100 ms sees each leader. A view without a backoff lasts 50 ms, in a rotation of 7 s. | It polls every 5 ms. |
-| Shards repaired from a gateway | The gateway redials a wiped validator before that has repaired a short log from its peers. It did not in 9 of 28 wipes. | The validator is partitioned from its peers for 1 s first: 0 of 42. |
+| Shards repaired from a gateway | The gateway redials a wiped validator before that has repaired a short log from its peers. It did not in 9 of 28 wipes. | The validator is partitioned from its peers for 1 s first: 0 of 42. The partition now lasts until its log shows the gateway's connection. |
 
 ### Search for the next ones
 

@@ -235,6 +235,10 @@ impl Link {
         state.connections.push(connection);
         state.outbox.rewind_queue(Instant::now());
         (state.is_down, state.dial_error) = (false, None);
+        drop(state);
+        if let Peer::Producer(producer) = self.peer {
+            tracing::info!("producer {producer} has connected");
+        }
         replaced
     }
 

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use wildgate_control::{NodeState, ProcessState};
+use wildgate_control::{DataDir, NodeState, ProcessState};
+use wildgate_types::ValidatorIndex;
 use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 
 use crate::harness::{TIMEOUT, TestNetwork, create_http_client, wait_until};
@@ -195,20 +196,27 @@ fn a_bare_quorum_commits_without_the_beacon_and_one_fewer_does_not() {
     check_network(&network, &load.stop_writers());
 }
 
-/// Twice the longest backoff of a gateway's dial after a short outage.
-const GATEWAY_REDIAL_TIME: Duration = Duration::from_secs(1);
+/// Of all processes of the validator `index`.
+fn count_gateway_connections(network: &TestNetwork, index: usize) -> usize {
+    let data_dir = DataDir::new(network.get_data_dir()).unwrap();
+    let path = data_dir.get_log_path(ValidatorIndex(index as u16).into());
+    fs::read_to_string(path).unwrap().matches("producer 0 has connected").count()
+}
 
 /// Wipes every validator in turn, so that the earlier records exist only as repaired shards.
 /// Returns how many heights they then repaired from a gateway. One that lagged before may have repaired others.
-fn wipe_validators_in_turn(network: &TestNetwork) -> u64 {
+fn wipe_validators_in_turn(network: &TestNetwork, is_gateway_running: bool) -> u64 {
     let wipe_validator = |index| {
         let loss_count = get_counter(network, index, "voting_state_losses");
         let fault_id = network.start_fault(json!({"type": "crash", "validators": [index], "disk": "wipe"}));
         let earlier_count = get_counter(network, index, "heights_repaired_from_gateway");
         let partition_id = network.start_fault(json!({"type": "partition", "validators": [index]}));
+        let connection_count = count_gateway_connections(network, index);
         network.end_fault(fault_id);
         // A repair asks only a connected gateway, and a short log is repaired faster than a gateway redials.
-        std::thread::sleep(GATEWAY_REDIAL_TIME);
+        wait_until("the gateway has connected to the wiped validator", || {
+            !is_gateway_running || count_gateway_connections(network, index) > connection_count
+        });
         network.end_fault(partition_id);
         wait_until("the wiped validator has recovered", || {
             let report = get_validator(network, index).report;
@@ -223,7 +231,7 @@ fn wipe_validators_in_turn(network: &TestNetwork) -> u64 {
 fn shards_repaired_from_a_gateway_restore_the_log_after_other_disks_are_lost() {
     let network = start_network();
     let load = Load::start(&network);
-    assert!(wipe_validators_in_turn(&network) > 0);
+    assert!(wipe_validators_in_turn(&network, true) > 0);
     let receipts = load.stop_writers();
     network.start_fault(json!({"type": "gateway_crash", "gateways": [0], "disk": "wipe"}));
     check_network(&network, &receipts);
@@ -235,10 +243,10 @@ fn shards_repaired_without_a_gateway_restore_the_log_and_the_rebuilt_gateway_rep
     let load = Load::start(&network);
     let receipts = load.stop_writers();
     network.start_fault(json!({"type": "gateway_crash", "gateways": [0], "disk": "wipe"}));
-    assert_eq!(wipe_validators_in_turn(&network), 0);
+    assert_eq!(wipe_validators_in_turn(&network, false), 0);
     check_network(&network, &receipts);
     // Now every payload of the gateway is one that it has fetched.
-    assert!(wipe_validators_in_turn(&network) > 0);
+    assert!(wipe_validators_in_turn(&network, true) > 0);
 }
 
 #[test]
