@@ -1,4 +1,4 @@
-# A gateway exceeded its bound on memory (open for one form of waiting reads)
+# A gateway exceeded its bound on memory (open for rare forms of waiting reads)
 
 - **Found by** [measurement](../chance-failures.md).
 - **Symptom.** Eight clients that abandon writes of 760,000 small records during an outage took it to 1,383 MiB, against the documented 1.1 GiB.
@@ -10,6 +10,9 @@
 
 ## What remains
 
-A read that waits for a draw takes 11 KiB, so the 25,000 connections now fit beside the writes. With `Connection: close` or HTTP/1.0 it takes 24 KiB, because hyper keeps its buffers.
-So about 17,000 of those, together with the largest writes in an outage, would exceed the bound. The two were measured separately. That variant of the second test is expected to fail.
-The plain decoder could take these forms too; that was not built. [Every validator also stores all forced outcomes](forced-outcomes-depose-honest-leaders.md).
+A read that waits for a draw takes 11 KiB, so the 25,000 connections now fit beside the writes. With `Connection: close` or HTTP/1.0 it took 24 KiB, because hyper keeps its buffers.
+Now such a read waits without hyper too, which gets the request's bytes once the response is ready, and so applies the same rules to the connection as before.
+
+hyper still holds a read that is pipelined, has over 32 headers, or reuses a connection after HTTP/1.0 or `Connection: Upgrade`.
+About 17,000 of those, together with the largest writes in an outage, would exceed the bound. The two were measured separately. That variant of the second test is expected to fail.
+[Every validator also stores all forced outcomes](forced-outcomes-depose-honest-leaders.md).

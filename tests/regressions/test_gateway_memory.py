@@ -32,13 +32,20 @@ def test_abandoned_large_writes_stay_within_the_bound_during_an_outage(network):
 
 
 @pytest.mark.parametrize(
-    "headers", ["", pytest.param("Connection: close\r\n", marks=pytest.mark.open_bug("a waiting draw takes"))]
+    ("version", "headers"),
+    [
+        ("1.1", ""),
+        ("1.1", "Connection: close\r\n"),
+        ("1.0", ""),
+        pytest.param("1.1", "X-Padding: 1\r\n" * 32, marks=pytest.mark.open_bug("a waiting draw takes")),
+    ],
+    ids=["keep-alive", "close", "http-1.0", "many-headers"],
 )
-def test_waiting_draws_fit_beside_the_writes(stack, network, headers):
+def test_waiting_draws_fit_beside_the_writes(stack, network, version, headers):
     """The writes leave 390 MiB of the bound, which is 16 KiB for each of 25,000 connections."""
     connection_count = 3_000
     network.inject_fault("beacon_stall")
-    request = f"GET /v1/draws/{network.save_draw('draw')}?wait=30s HTTP/1.1\r\nHost: localhost\r\n{headers}\r\n"
+    request = f"GET /v1/draws/{network.save_draw('draw')}?wait=30s HTTP/{version}\r\nHost: localhost\r\n{headers}\r\n"
     # The first requests fill the heap's free pages.
     sizes_mib = []
     for _ in range(2):

@@ -206,9 +206,10 @@ impl Connection<'_> {
         };
         let mut large_response = None;
         while let Some(path) = plain_path {
-            let (request, upload) = match parse_plain_request(&mut self.input, path) {
-                PlainRequest::Complete(request) => (request, None),
-                PlainRequest::Large(request, upload) => (request, Some(upload)),
+            let (request, upload, deferred_head) = match parse_plain_request(&mut self.input, path) {
+                PlainRequest::Complete(request) => (request, None, None),
+                PlainRequest::Large(request, upload) => (request, Some(upload), None),
+                PlainRequest::Deferred(request, head) => (request, None, Some(head)),
                 PlainRequest::Partial { byte_count } => {
                     match self.read_until(byte_count, PLAIN_BODY_TIMEOUT).await? {
                         true => continue,
@@ -226,10 +227,11 @@ impl Connection<'_> {
             if has_unread_body {
                 response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
             }
-            if is_read && !is_small_response(&response) {
+            if deferred_head.is_some() || (is_read && !is_small_response(&response)) {
                 // hyper sends a response only after a request.
-                self.input.splice(..0, PLACEHOLDER_REQUEST.iter().copied());
-                self.input_times.record_prefix(PLACEHOLDER_REQUEST.len());
+                let head = deferred_head.as_deref().unwrap_or(PLACEHOLDER_REQUEST);
+                self.input.splice(..0, head.iter().copied());
+                self.input_times.record_prefix(head.len());
                 large_response = Some(Box::new(response));
                 break;
             }

@@ -9,7 +9,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::SystemTime;
 
 use axum::body::{Body, Bytes, HttpBody};
-use axum::http::{HeaderMap, HeaderName, HeaderValue, Request, Uri, header};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Request, Uri, Version, header};
 use axum::response::Response;
 
 use crate::connection::MAX_CONNECTION_BUFFER_BYTES;
@@ -33,6 +33,8 @@ pub(crate) enum PlainRequest {
     Complete(Box<Request<Body>>),
     /// The rest of its body is still in the socket.
     Large(Box<Request<Body>>, Upload),
+    /// A polled read whose version or headers affect its connection. hyper gets these bytes once the response is ready.
+    Deferred(Box<Request<Body>>, Bytes),
     /// The headers are complete, and the whole request has `byte_count` bytes.
     Partial {
         byte_count: usize,
@@ -86,6 +88,15 @@ fn decode_request(input: &Bytes, path: &str) -> (PlainRequest, usize) {
     // A client that pipelines reads may never take their responses.
     if is_polled_read(&head) && input.len() > byte_count {
         return (PlainRequest::Other, 0);
+    }
+    if !is_simple_exchange(&head) {
+        let Some(mut request) = build_request(&head, Bytes::new(), |part| input.slice_ref(part)) else {
+            return (PlainRequest::Other, 0);
+        };
+        if head.version == Some(0) {
+            *request.version_mut() = Version::HTTP_10;
+        }
+        return (PlainRequest::Deferred(Box::new(request), input.clone()), byte_count);
     }
     complete_request(&head, input, input.slice(head_bytes..byte_count), byte_count)
 }
@@ -146,10 +157,12 @@ fn is_simple_exchange(head: &httparse::Request<'_, '_>) -> bool {
 /// The size of the body, if the request is plain and is not chunked.
 fn measure_body(head: &httparse::Request<'_, '_>, path: &str) -> Option<usize> {
     let is_plain = |&body_bytes: &usize| {
-        (is_write(head, path) && list_values(head, header::CONTENT_LENGTH).next().is_some())
+        (is_write(head, path)
+            && list_values(head, header::CONTENT_LENGTH).next().is_some()
+            && is_simple_exchange(head))
             || (body_bytes == 0 && is_polled_read(head))
     };
-    read_body_length(head).filter(is_plain).filter(|_| is_simple_exchange(head))
+    read_body_length(head).filter(is_plain)
 }
 
 /// The body at the start of `input` and the bytes after it, if the request is a write whose chunks have all arrived, without

@@ -182,6 +182,25 @@ fn plain_and_other_writes_get_the_same_headers() {
 }
 
 #[test]
+fn polled_reads_that_end_their_connection_get_the_responses_of_hyper() {
+    let server = start_server();
+    let heads =
+        ["HTTP/1.1\r\nHost: localhost\r\nConnection: close", "HTTP/1.0", "HTTP/1.1\r\nConnection: close"];
+    for (head, expected_status) in heads.into_iter().zip(["200", "200", "400"]) {
+        for size in [0, 300, 1_000_000] {
+            let [plain, other] = [0, 40].map(|padding_count| {
+                let (mut stream, mut response) = (open_stream(&server), String::new());
+                let padding = "X-Padding: 1\r\n".repeat(padding_count);
+                stream.write_all(format!("GET /v1/draws/{size} {head}\r\n{padding}\r\n").as_bytes()).unwrap();
+                stream.read_to_string(&mut response).unwrap();
+                Vec::from_iter(response.lines().filter(|line| !line.starts_with("date: ")).map(str::to_owned))
+            });
+            assert!(plain == other && plain[0][9..12] == *expected_status, "head={head:?}, size={size}");
+        }
+    }
+}
+
+#[test]
 fn polled_reads_of_any_size_get_the_responses_of_hyper() {
     let server = start_server();
     let mut stream = open_stream(&server);
