@@ -46,6 +46,6 @@ It had a p99 of 111 ms and a peak of 477 MiB, against the 98 ms and 417 MiB of 0
 ## What stays
 
 - The final audit cannot read removed history again. It is audited before its removal, and the checksum protects those totals. An export's checkpoint is signed by its exporter, since no block proves it.
-- The archive has as many copies as release 0.5.0 had, so [only with several gateways](bugs/archive-is-not-repaired.md) can it be repaired.
+- With one gateway, the archive's [second copy](bugs/archive-is-not-repaired.md) exceeds the size, and needs free space.
 - Damage that a prefix file of 0.5.0 had before the upgrade is found only if it changes the height or the hash.
 - Until its first launch, a directory of 0.5.0 can be copied only from the end of a stored prefix. The command names the heights that it leaves out.

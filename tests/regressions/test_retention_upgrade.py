@@ -11,7 +11,8 @@ import pytest
 
 from harness.conditions import require_setup, wait_until
 from harness.copies import assert_launch_is_refused
-from harness.processes import REPOSITORY, run_process
+from harness.disks import mount_tmpfs
+from harness.processes import REPOSITORY, run_process, run_tool
 from harness.records import BET
 from harness.retention import flip_bit, read_prefix_heights, read_records, wait_for_removal_step, write_until
 
@@ -289,12 +290,54 @@ def test_copy_with_a_longer_window_refuses_the_retry_of_a_forgotten_key(create_n
     assert (response.status, response.body.get("code")) == (422, "retry_window_expired")
 
 
-@pytest.mark.open_bug("the archive has no second copy")
-def test_damaged_archive_of_one_gateway_loses_no_record(stored_network):
-    network, settings_path = stored_network, stored_network.directory / "settings.json"
+def start_with_one_gateway(network):
+    settings_path = network.directory / "settings.json"
     settings_path.write_text(settings_path.read_text().replace('"gateways": 2', '"gateways": 1'))
     network.start_nodes()
     require_setup(len(network.descriptor["gateways"]) == 1, "the network has several gateways")
+
+
+def start_on_small_disk(stack, create_network, tmp_path):
+    """The file system has less than twice the fixture's `retain` of 32 MiB."""
+    mount_tmpfs(stack, tmp_path / "disk", "60m")
+    network = create_network("disk/network")
+    shutil.copytree(FIXTURE / "data", network.directory)
+    start_with_one_gateway(network)
+    return network
+
+
+def test_second_copy_of_one_gateway_does_not_move_the_floor(stored_network):
+    start_with_one_gateway(stored_network)
+    stored_network.require_command("down")
+    # Bytes after the last body leave the file valid.
+    with min(stored_network.directory.glob("retention-archive/1/*.data")).open("ab") as file:
+        file.write(bytes(40 << 20))
+    stored_network.assert_launch()
+    assert wait_until(lambda: "second copy" in (stored_network.get_state()["retention"].get("excess_cause") or ""), 60)
+    assert read_records(stored_network, FIRST_POSITION) == RECORDS
+
+
+@pytest.mark.needs("root")
+def test_second_copy_of_one_gateway_waits_for_free_space(stack, create_network, tmp_path):
+    network = start_on_small_disk(stack, create_network, tmp_path)
+    assert read_archive(network, 0)
+    assert not read_archive(network, 1)
+    run_tool("mount", "-o", "remount,size=200m", tmp_path / "disk")
+    assert wait_until(lambda: read_archive(network, 1) == read_archive(network, 0), 120)
+
+
+def test_damaged_archive_of_one_gateway_loses_no_record(stored_network):
+    start_with_one_gateway(stored_network)
+    assert_damage_loses_no_record(stored_network)
+
+
+@pytest.mark.needs("root")
+@pytest.mark.open_bug("the archive has no second copy")
+def test_damaged_archive_on_a_small_disk_loses_no_record(stack, create_network, tmp_path):
+    assert_damage_loses_no_record(start_on_small_disk(stack, create_network, tmp_path))
+
+
+def assert_damage_loses_no_record(network):
     path = min(network.directory.glob("retention-archive/0/*.data"))
     flip_bit(path, path.stat().st_size // 2)
     network.restart_gateway()

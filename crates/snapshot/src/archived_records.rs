@@ -9,6 +9,7 @@ use wildgate_control::retention::{AuditedPrefix, RetentionIndex};
 use wildgate_directory::data_dir::{
     DataDir, PRIVATE_DIRECTORY_MODE, create_directories, fsync_paths, list_directory,
 };
+use wildgate_directory::disk_space::read_free_bytes;
 use wildgate_directory::role::Role;
 use wildgate_scenario::Scenario;
 use wildgate_storage::{Archive, ArchiveWriter, Floors, LogReader, StorageError};
@@ -106,10 +107,19 @@ impl ArchivedRecords {
     }
 }
 
-/// The archive has as many copies as release 0.5.0 had.
+/// The copies that release 0.5.0 had, and so fit in `retain`. A further one must not move the floor.
+pub fn count_budgeted_copies(scenario: &Scenario) -> usize {
+    scenario.get_node_count(Role::Gateway).into()
+}
+
+/// A copy beyond the budgeted ones is started only if twice `retain` is free, since a full disk stops the validators.
 fn create_copy_directories(data_dir: &DataDir, scenario: &Scenario) -> Result<Vec<PathBuf>> {
     let mut directories = data_dir.get_archive_dirs().to_vec();
-    directories.truncate(scenario.get_node_count(Role::Gateway).into());
+    let is_short_of_space = (read_free_bytes(data_dir.get_path()).zip(scenario.get_retain_share(1)))
+        .is_some_and(|(free_bytes, retain_bytes)| free_bytes / 2 < retain_bytes);
+    if is_short_of_space && !directories[1].exists() {
+        directories.truncate(count_budgeted_copies(scenario));
+    }
     for directory in &directories {
         create_directories(directory, PRIVATE_DIRECTORY_MODE)
             .and_then(|()| fsync_paths(&[data_dir.get_archive_dir(), data_dir.get_path().to_owned()]))
@@ -128,11 +138,12 @@ pub(crate) fn create_archive_writer(
 
 /// Restores what one copy of a file lacks from the other one. See [`Archive::repair_file`].
 pub fn repair_archive(data_dir: &DataDir, scenario: &Scenario, file_index: usize) -> Result<()> {
-    if scenario.get_node_count(Role::Gateway) < 2 {
+    let directories = create_copy_directories(data_dir, scenario)?;
+    if directories.len() < 2 {
         return Ok(());
     }
     let network_id = data_dir.read_genesis()?.compute_network_id();
-    Ok(Archive::open(&create_copy_directories(data_dir, scenario)?, network_id)?.repair_file(file_index)?)
+    Ok(Archive::open(&directories, network_id)?.repair_file(file_index)?)
 }
 
 /// Moves the records without shards to the archive, and returns the new `prefix_heights`. It can be repeated after a failure.

@@ -17,7 +17,7 @@ mod segment_check;
 mod stored_floor;
 mod stored_logs;
 
-pub use archived_records::{ArchivedRecords, repair_archive};
+pub use archived_records::{ArchivedRecords, count_budgeted_copies, repair_archive};
 pub use chain::FullBlock;
 pub use file_chain::write_snapshot;
 pub use log_coverage::LogCoverage;

@@ -226,8 +226,10 @@ impl Remover<'_> {
         let delay = (duration * INTERVAL_PER_MEASUREMENT_TIME).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
         let excess_bytes = files.count_all_bytes().saturating_sub(self.get_target_bytes());
         if excess_bytes == 0 {
+            let has_archive = self.index.prefix_heights.len() > 1;
+            let archive_cause = if has_archive { "the second copy in retention-archive/, " } else { "" };
             let cause = format!(
-                "{} bytes are in files that are not the network's, temporary, or not yet removed by their node",
+                "{} bytes are in files that are not the network's, temporary, {archive_cause}or not yet removed by their node",
                 used_bytes.saturating_sub(files.count_all_bytes())
             );
             self.report_size(used_bytes, cause);
