@@ -18,7 +18,7 @@ payload, encoded all 100 shards again, decompressed it, and parsed and hashed ev
 | Answer polls from the verified height, with no pairing check | Saves at most 0.09 cores, and a read after a receipt would miss that record. Not built. |
 | Payloads of many small frames | Saves the gateway's decompression, but changes the format and the ratio. Not built. |
 | **The gateway sends the records with their Merkle paths** | Chosen for up to 64 records. |
-| **A whole payload is checked against `records_root` only** | Chosen. |
+| **A whole payload is checked against `records_root` only** | Chosen, and [later undone](bugs/validator-shows-wrongly-encoded-batch.md). |
 
 [An earlier note](bounded-readers.md#validators) rejected the paths because a gateway does not store its trees. It needs only their upper levels: the roots of groups of
 32 records take 2 bytes per record, are built at a batch's first excerpt, and are cached up to 4 MiB.

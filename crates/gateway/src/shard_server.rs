@@ -86,8 +86,8 @@ pub(crate) async fn serve_shards(gateway: Arc<Gateway>) -> anyhow::Result<()> {
     }
 }
 
-/// The log has only payloads that this gateway has sealed or has verified in full, so a validator that gets one need
-/// not encode its shards again. See `journal/validator-reads.md`.
+/// The log has only payloads that this gateway has sealed or has verified in full, so a validator that gets an excerpt
+/// need not check the shards. See `journal/validator-reads.md`.
 fn read_copy(log: &LocalLog, request: &PayloadRequest) -> Option<Blob> {
     let payload = log.read_payload(request.height, request.batch_index as usize)?;
     match &request.excerpt {

@@ -111,10 +111,10 @@ pub fn decode_batch(committee: &Committee, header: &BatchHeader, payload: &[u8])
     decode_with_tree(committee, header, payload).0
 }
 
-/// The records in a gateway's copy of a payload; `None` unless they are the ones that `header` signs. The gateway has
-/// checked the shards. Nothing binds the result's requests.
-pub fn decode_copy(header: &BatchHeader, payload: &[u8]) -> Option<DecodedBatch> {
-    Some(verify_records(header, payload)).filter(|batch| !batch.is_placeholder())
+/// The records in a gateway's copy of a payload; `None` unless the shards of `header` give the same ones. Only the
+/// shards can show that a batch reads as placeholders.
+pub fn decode_copy(committee: &Committee, header: &BatchHeader, payload: &[u8]) -> Option<DecodedBatch> {
+    Some(decode_batch(committee, header, payload)).filter(|batch| !batch.is_placeholder())
 }
 
 /// Like [`decode_batch`], and also returns what a local copy stores for the batch.

@@ -98,8 +98,8 @@ impl ShardSource {
         header: &BatchHeader,
     ) -> Result<Option<DecodedBatch>, GatewayOverload> {
         let verify = |payload: Blob| {
-            let header = header.clone();
-            run_computation(payload.len(), move || decode_copy(&header, &payload))
+            let (committee, header) = (self.validator.committee.clone(), header.clone());
+            run_computation(payload.len(), move || decode_copy(&committee, &header, &payload))
         };
         self.validator
             .copy_fetcher

@@ -100,13 +100,11 @@ fn check_copies_of_wrong_encoding() -> [bool; 2] {
     header.shards_root = ShardSet::new(sealed.shards).get_root();
     assert_placeholders(&decode_batch(&committee, &header, &sealed.payload), 4);
     let excerpt = encode_excerpt(&sealed.payload, 0..1).unwrap();
-    [decode_copy(&header, &sealed.payload), decode_excerpt(&header, 0..1, &excerpt)]
+    [decode_copy(&committee, &header, &sealed.payload), decode_excerpt(&header, 0..1, &excerpt)]
         .map(|batch| batch.is_some())
 }
 
-/// A known issue: a validator does not encode a gateway's copy again.
 #[test]
-#[should_panic(expected = "a validator shows the records of the copy")]
 fn copy_of_a_wrongly_encoded_batch_is_refused() {
     assert!(!check_copies_of_wrong_encoding()[0], "a validator shows the records of the copy");
 }
@@ -131,7 +129,7 @@ fn a_header_that_misstates_its_payload_reads_as_placeholders() {
             &decode_batch(&committee, &header, &sealed.payload),
             header.record_count as usize,
         );
-        assert!(decode_copy(&header, &sealed.payload).is_none());
+        assert!(decode_copy(&committee, &header, &sealed.payload).is_none());
     }
 }
 
@@ -146,7 +144,7 @@ fn a_record_that_is_not_canonical_reads_as_a_placeholder() {
         let header = BatchHeader { record_count: 1, records_root, ..seal_requests(&committee, &[]).0 };
         let batch = decode_batch(&committee, &replace_payload(&committee, &header, &payload), &payload);
         assert_eq!(batch.is_placeholder(), is_placeholder);
-        let copy = decode_copy(&header, &payload);
+        let copy = decode_copy(&committee, &replace_payload(&committee, &header, &payload), &payload);
         assert_eq!(copy.is_none(), is_placeholder);
         let excerpt = encode_value(&vec![(text.as_bytes(), Vec::<Digest>::new())]);
         assert_eq!(decode_excerpt(&header, 0..1, &excerpt).is_none(), is_placeholder);
@@ -179,13 +177,17 @@ proptest! {
 
 #[test]
 fn an_altered_copy_gives_the_signed_records_or_none() {
-    let (header, sealed) = seal_requests(&create_committee(7, 2), &create_requests());
-    let expected = decode_copy(&header, &sealed.payload).unwrap();
+    let committee = create_committee(7, 2);
+    let (header, sealed) = seal_requests(&committee, &create_requests());
+    let expected = decode_copy(&committee, &header, &sealed.payload).unwrap();
     let content = zstd::bulk::decompress(&sealed.payload[1..], 1 << 20).unwrap();
     for index in 0..content.len() {
         let mut altered = content.clone();
         altered[index] ^= 1;
-        if let Some(batch) = decode_copy(&header, &compress_content(&altered)) {
+        let payload = compress_content(&altered);
+        if let Some(batch) =
+            decode_copy(&committee, &replace_payload(&committee, &header, &payload), &payload)
+        {
             assert!(batch.list_records().eq(expected.list_records()), "index {index}");
             assert!(batch.list_draw_indexes().eq(expected.list_draw_indexes()), "index {index}");
         }
@@ -218,7 +220,10 @@ fn an_excerpt_decompresses_only_the_frames_of_its_records() {
 
 #[test]
 fn an_altered_grouped_payload_gives_placeholders_or_the_same_records_and_paths() {
-    let (header, sealed, expected) = seal_grouped_batch(&create_committee(4, 1));
+    let committee = create_committee(4, 1);
+    let (header, sealed, expected) = seal_grouped_batch(&committee);
+    let decode_payload =
+        |payload: &[u8]| decode_copy(&committee, &replace_payload(&committee, &header, payload), payload);
     let list_excerpts = |payload: &[u8]| {
         [0..1, 100..164, 199..300, 300..301, usize::MAX - 1..usize::MAX]
             .map(|indexes| encode_excerpt(payload, indexes))
@@ -227,11 +232,11 @@ fn an_altered_grouped_payload_gives_placeholders_or_the_same_records_and_paths()
         let mut altered = sealed.payload.to_vec();
         altered[index] ^= 1;
         let excerpts = list_excerpts(&altered);
-        if let Some(batch) = decode_copy(&header, &altered) {
+        if let Some(batch) = decode_payload(&altered) {
             assert!(batch.list_records().eq(expected.list_records()), "index {index}");
             assert_eq!(excerpts, list_excerpts(&sealed.payload), "index {index}");
         }
-        assert!(decode_copy(&header, &sealed.payload[..index]).is_none(), "index {index}");
+        assert!(decode_payload(&sealed.payload[..index]).is_none(), "index {index}");
     }
 }
 

@@ -91,7 +91,7 @@ proptest! {
         };
         let (batch, stored) = verify_payload(&committee, &header, payload.clone().into());
         let is_accepted = !batch.is_placeholder();
-        prop_assert_eq!(decode_copy(&header, &payload).is_some(), is_accepted);
+        prop_assert_eq!(decode_copy(&committee, &header, &payload).is_some(), is_accepted);
         if matches!(fault, Fault::None) {
             prop_assert_eq!(is_accepted, frame_ends.len() < record_count.div_ceil(GROUP_RECORD_COUNT));
         }
