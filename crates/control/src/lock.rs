@@ -115,7 +115,9 @@ enum SupervisorProcess {
 }
 
 fn find_supervisor(data_dir: &DataDir) -> Result<SupervisorProcess> {
-    if observe_lease(data_dir)? == LeaseState::Renewed {
+    if ignore_removed_directory(data_dir, observe_lease(data_dir), LeaseState::Released)?
+        == LeaseState::Renewed
+    {
         return Ok(SupervisorProcess::Unreachable);
     }
     let Some(file) = open_existing(&data_dir.get_pid_path())? else { return Ok(SupervisorProcess::Absent) };
@@ -131,6 +133,18 @@ fn open_existing(path: &Path) -> Result<Option<File>> {
 
 /// Whether a process of the network in `data_dir` exists. Blocks while a lease from another lock domain expires.
 pub fn is_running(data_dir: &DataDir) -> Result<bool> {
+    ignore_removed_directory(data_dir, has_live_holder(data_dir), false)
+}
+
+/// The launcher of a temporary network removes the directory after the stop, which can be between two reads of it.
+fn ignore_removed_directory<T>(data_dir: &DataDir, result: Result<T>, stopped_value: T) -> Result<T> {
+    match result {
+        Err(_) if matches!(data_dir.get_path().try_exists(), Ok(false)) => Ok(stopped_value),
+        result => result,
+    }
+}
+
+fn has_live_holder(data_dir: &DataDir) -> Result<bool> {
     let Some(directory) = open_existing(data_dir.get_path())? else { return Ok(false) };
     let is_free = match open_existing(&data_dir.get_lock_path())? {
         Some(file) => {
@@ -276,14 +290,6 @@ async fn request_machine_stops(data_dir: &DataDir, is_local: bool) -> Result<Vec
 }
 
 async fn stop_local_processes(data_dir: &DataDir) -> Result<()> {
-    match signal_until_stopped(data_dir).await {
-        // The launcher of a temporary network removes the directory after the stop, which can be in the middle of a poll.
-        Err(_) if matches!(data_dir.get_path().try_exists(), Ok(false)) => Ok(()),
-        result => result,
-    }
-}
-
-async fn signal_until_stopped(data_dir: &DataDir) -> Result<()> {
     let has_job =
         RendezvousFile::read_from(data_dir).is_ok_and(|file| file.is_some_and(|file| file.has_launcher));
     let mut request = StopRequest::new(if has_job { JOB_TERMINATE_TIMEOUT } else { TERMINATE_TIMEOUT });
@@ -330,26 +336,46 @@ impl StopRequest {
 
 #[cfg(test)]
 mod tests {
+    use std::path::PathBuf;
+    use std::thread::JoinHandle;
+
     use rustix::fs::{CWD, Mode, mkfifoat};
 
     use super::*;
 
-    /// The lock file is a FIFO, so its reader waits until the directory has been removed.
-    #[tokio::test]
-    async fn directory_that_is_removed_during_a_poll_counts_as_stopped() {
+    /// The file at `get_path` is a FIFO, so its reader waits until the directory has been removed.
+    fn remove_during_read(get_path: fn(&DataDir) -> PathBuf) -> (DataDir, JoinHandle<()>) {
         let directory = tempfile::tempdir().unwrap();
         let data_dir = DataDir::new(directory.path()).unwrap();
-        let lock_path = data_dir.get_lock_path();
-        mkfifoat(CWD, &lock_path, Mode::RWXU).unwrap();
+        let path = get_path(&data_dir);
+        mkfifoat(CWD, &path, Mode::RWXU).unwrap();
         let remover = std::thread::spawn(move || {
-            let mut lock_file = File::options().write(true).open(lock_path).unwrap();
-            lock_file.write_all(b"1\n").unwrap();
-            while rustix::io::ioctl_fionread(&lock_file).unwrap() > 0 {
+            let mut file = File::options().write(true).open(path).unwrap();
+            file.write_all(b"1\n").unwrap();
+            while rustix::io::ioctl_fionread(&file).unwrap() > 0 {
                 std::thread::yield_now();
             }
             directory.close().unwrap();
         });
+        (data_dir, remover)
+    }
+
+    #[tokio::test]
+    async fn directory_that_is_removed_during_a_poll_counts_as_stopped() {
+        let (data_dir, remover) = remove_during_read(DataDir::get_lock_path);
         stop_local_processes(&data_dir).await.unwrap();
+        remover.join().unwrap();
+    }
+
+    #[test]
+    fn directory_that_is_removed_during_a_read_is_not_running() {
+        for get_path in [DataDir::get_lock_path, DataDir::get_lease_path] {
+            let (data_dir, remover) = remove_during_read(get_path);
+            assert!(!is_running(&data_dir).unwrap());
+            remover.join().unwrap();
+        }
+        let (data_dir, remover) = remove_during_read(DataDir::get_lease_path);
+        assert!(matches!(find_supervisor(&data_dir).unwrap(), SupervisorProcess::Absent));
         remover.join().unwrap();
     }
 }
