@@ -1,10 +1,11 @@
 """A network resumes after the loss of a file that is not a node's, and checks the logs as strictly as with it."""
 
+import json
 import shutil
 
 import pytest
 
-from harness.conditions import require_setup
+from harness.conditions import require_setup, wait_until
 from harness.network import Network
 
 FILE_NAMES = ["genesis.json", "settings.json", "history.json"]
@@ -71,3 +72,29 @@ def test_joined_network_resumes_without_its_shared_files(stack, tmp_path, fleet)
             (fleet.get_machine_directory(index) / name).unlink()
     fleet.join_machines(2)
     assert fleet.start_launch(*arguments).read_network().read_values() == ["first"]
+
+
+JOIN_FILE_DAMAGES = {
+    "removal": lambda path, _: path.unlink(),
+    "syntax": lambda path, _: path.write_text("{"),
+    "instance_id": lambda path, fields: path.write_text(json.dumps(fields | {"instance_id": "0"})),
+    "host": lambda path, fields: path.write_text(json.dumps(fields | {"host": "127.0.0.99"})),
+}
+
+
+@pytest.mark.parametrize("damage_file", JOIN_FILE_DAMAGES.values(), ids=JOIN_FILE_DAMAGES)
+def test_damaged_join_file_is_written_again(fleet, damage_file):
+    arguments = ("up", 2, "--validators", 4, "--data-dir", fleet.directory / "network")
+    path = fleet.get_machine_directory(0) / "join.json"
+    commands = [*fleet.join_machines(2), fleet.start_launch(*arguments)]
+    network = commands[-1].read_network()
+    network.save_values(["first"])
+    network.require_command("down")
+    require_setup(not any(command.wait_for_exit() for command in commands), "the stop has failed")
+    content = path.read_text()
+    damage_file(path, json.loads(content))
+    launch, (machine, _) = fleet.start_launch(*arguments), fleet.join_machines(2)
+    wait_until(lambda: machine.process.poll() is not None or "has started" in machine.read_errors(), 60)
+    assert machine.process.poll() is None, machine.read_errors()
+    assert launch.read_network().read_values() == ["first"]
+    assert [path.read_text(), (path.parent / "file-copies/join.json").read_text()] == [content] * 2

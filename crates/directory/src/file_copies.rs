@@ -10,21 +10,24 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::Serialize;
 
-use crate::data_dir::{DataDir, ignore_not_found, is_present, replace_contents, write_json_durably};
+use crate::data_dir::{
+    DataDir, JOIN_FILE_NAME, ignore_not_found, is_present, replace_contents, write_json_durably,
+};
 
 pub(crate) const COPY_DIRECTORY_NAME: &str = "file-copies";
 
 /// `path` is a file directly in a data directory.
-pub(crate) fn get_copy_path(path: &Path) -> PathBuf {
+pub fn get_copy_path(path: &Path) -> PathBuf {
     path.with_file_name(COPY_DIRECTORY_NAME).join(path.file_name().unwrap_or_default())
 }
 
-fn list_original_paths(data_dir: &DataDir) -> [PathBuf; 4] {
+fn list_original_paths(data_dir: &DataDir) -> [PathBuf; 5] {
     [
         data_dir.get_genesis_path(),
         data_dir.get_settings_path(),
         data_dir.get_history_path(),
         data_dir.get_rendezvous_path(),
+        data_dir.get_path().join(JOIN_FILE_NAME),
     ]
 }
 

@@ -17,7 +17,7 @@ use wildgate_directory::data_dir::{
     create_directories, is_present, list_directory, read_versioned_json, remove_directory,
     remove_empty_directory, remove_file, write_json_durably,
 };
-use wildgate_directory::file_copies::restore_absent_files;
+use wildgate_directory::file_copies::{get_copy_path, restore_absent_files};
 
 use crate::share::Share;
 
@@ -28,6 +28,26 @@ struct JoinFile {
     instance_id: String,
     host: String,
     is_temporary: bool,
+}
+
+fn read_instance_id(data_dir: &DataDir, settings: &Settings) -> Result<String> {
+    let network_id = data_dir.read_genesis()?.compute_network_id();
+    Ok(settings.instance_id.clone().unwrap_or_else(|| derive_instance_id(network_id, 0, settings.copy_id)))
+}
+
+/// Writes `join.json` again from its copy if only that names the network and the host of `settings.json`.
+fn repair_join_file(data_dir: &DataDir, path: &Path) -> Result<()> {
+    let read_matching = |path: &Path| {
+        let settings: Settings = read_versioned_json(&data_dir.get_settings_path()).ok()?;
+        let (instance_id, host) =
+            (read_instance_id(data_dir, &settings).ok()?, settings.placement.hosts.get(settings.machine)?);
+        let file: JoinFile = read_versioned_json(path).ok()?;
+        (file.instance_id == instance_id && file.host == *host).then_some(file)
+    };
+    match (read_matching(path), read_matching(&get_copy_path(path))) {
+        (None, Some(copy)) => write_json_durably(path, &copy),
+        _ => Ok(()),
+    }
 }
 
 pub(crate) struct MachineDirectory {
@@ -74,6 +94,7 @@ impl MachineDirectory {
         );
         restore_absent_files(&data_dir)?;
         let join_path = path.join(JOIN_FILE_NAME);
+        repair_join_file(&data_dir, &join_path)?;
         let owner: Option<JoinFile> =
             is_present(&join_path)?.then(|| read_versioned_json(&join_path)).transpose()?;
         let directory = Self { data_dir, owner, open_file: None, _lock: lock };
@@ -99,9 +120,7 @@ impl MachineDirectory {
             return Ok(true);
         }
         let settings: Settings = read_versioned_json(&self.data_dir.get_settings_path())?;
-        let network_id = self.data_dir.read_genesis()?.compute_network_id();
-        let derive_id = || derive_instance_id(network_id, 0, settings.copy_id);
-        Ok(settings.instance_id.clone().unwrap_or_else(derive_id) == owner.instance_id)
+        Ok(read_instance_id(&self.data_dir, &settings)? == owner.instance_id)
     }
 
     pub fn is_temporary(&self) -> bool {
