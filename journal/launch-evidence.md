@@ -65,11 +65,13 @@ That is 0.2% of a receipt's latency and 0.4% of a core.
 ## What remains
 
 Without creation times, a file that `rsync --delete` has created again differs from the original only in its inode number. Comparing that would refuse killed networks after a remount,
-which renumbers the inodes on those same file systems. `test_copy_over_killed_original_without_creation_times_is_refused` is the expected failure.
-A second hard link to the file, which `rsync` without `-H` would separate, could narrow this. It is untried: some of those file systems have no links, or number each link separately.
+which renumbers the inodes on those same file systems, and ext4 gives the new file the number of the one just deleted. So the launch gives the file a second hard link there, and the restored one has none.
+It relies on that only if the file system has reported two links. `rsync -H` restores the link too, and then no attribute differs that a remount or `chown` does not also change.
+That case of `test_copy_over_killed_original_without_creation_times_is_refused` is the expected failure.
 
 The snapshot of a whole machine's file system keeps the marker. If no machine with later blocks answers at its start, it equals a machine that was switched off at that moment, in every byte and every message.
 A launch that refused it would refuse each resume without all machines.
 
 A directory that only 0.4.0 or an earlier release has run has no marker. Its `network.json` shows that it was running and is elsewhere now, but so does that of a killed network after a move or a
-remount, which has to open. If the logs are consistent and have the block of `receipt.bin`, the two have equal bytes. `test_running_copy_of_earlier_release_is_refused` is the expected failure.
+remount, which has to open. This page had concluded that the two have equal bytes. For 0.4.0 that was wrong, and [its copies are now refused](bugs/running-copy-of-release-0-4-0-starts.md).
+Releases up to 0.3.0 wrote nothing at a kill, so there a running copy equals a network that was killed at that moment and then moved. `test_running_copy_of_earlier_release_is_refused` is the expected failure.

@@ -21,6 +21,13 @@ A model tester showed that 0.5.0 restored such a copy with 5 of 10 records and o
 **Open.** A model tester stopped a network, took a backup, resumed it, and killed it within 2 s of the stop. Its last writes then had the second that the stop had set in advance.
 `rsync -a --delete` of the backup skipped the validators' logs and `receipt.bin`, and `up` resumed the later records, in 4 of 4 attempts. If it skips only some, `up` can refuse the directory.
 
-Any future second can meet a later write. A past one would hide the files from `rsync --update`. A launch could wait until that second has passed, which would add up to 2 s to each
-resume that follows a stop at once, so that was not built. `rsync --checksum` and an empty directory both avoid it.
+Any future second can meet a later write. A past one would hide the files from `rsync --update`. A launch could wait until that second has passed. A script tried that with 4 validators on a busy machine:
+
+| | Restores with the later records | Time of the resume |
+|---|---|---|
+| Today | 5 of 5 | 0.42 to 0.56 s |
+| With the wait | 0 of 5 | 1.27 to 1.76 s |
+
+The wait works, but was not built in. It would triple each resume that follows a stop at once, for a case that needs a backup, a launch and a kill within 2 s, and loses no confirmed record.
+Waiting only if an access time shows a backup would spare the others, but fails on mounts with `noatime`. `rsync --checksum` and an empty directory both avoid the case.
 Test: the expected failure `test_rsync_restores_a_backup_over_a_network_that_was_killed_in_the_second_of_its_stop`.

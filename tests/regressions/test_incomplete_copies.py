@@ -5,12 +5,13 @@ import os
 import shutil
 import signal
 import socket
+import time
 from pathlib import Path
 
 import pytest
 
 from harness.conditions import require_setup, wait_until
-from harness.copies import assert_launch_is_refused, copy_files
+from harness.copies import assert_launch_is_refused, copy_files, damage_bodies, write_liveness_file
 from harness.disks import mount_fuse
 from harness.processes import list_process_tree, run_tool, send_signal
 
@@ -46,8 +47,10 @@ def test_copy_over_killed_original_is_resumed(network, create_network, command):
 
 
 @pytest.mark.needs("root", "bindfs", "rsync")
-@pytest.mark.open_bug("the launch was not refused")
-def test_copy_over_killed_original_without_creation_times_is_refused(stack, tmp_path, create_network):
+@pytest.mark.parametrize(
+    "option", ["-a", pytest.param("-aH", marks=pytest.mark.open_bug("the launch was not refused"))]
+)
+def test_copy_over_killed_original_without_creation_times_is_refused(stack, tmp_path, create_network, option):
     (tmp_path / "source").mkdir()
     mount_point = mount_fuse(stack, tmp_path / "mount", "bindfs", tmp_path / "source")
     if has_creation_times(mount_point):
@@ -58,7 +61,7 @@ def test_copy_over_killed_original_without_creation_times_is_refused(stack, tmp_
     copy_paused_network(network, "cp", "-a", network.directory, backup.directory)
     network.save_values(range(5, 10))
     network.kill_nodes()
-    run_tool("rsync", "-a", "--checksum", "--delete", f"{backup.directory}/.", network.directory)
+    run_tool("rsync", option, "--checksum", "--delete", f"{backup.directory}/.", network.directory)
     assert_launch_is_refused(network, "cannot be proven complete")
 
 
@@ -142,6 +145,30 @@ def test_copy_without_segments_starts(start_network, create_network):
     assert copy.read_values() == values
 
 
+@pytest.mark.parametrize("extension", ["blocks", "data"])
+@pytest.mark.parametrize("source", ["stopped", "killed", "copied"])
+def test_launch_needs_one_intact_copy_of_each_segment(start_network, create_network, source, extension):
+    network = start_network('data_shards = 2\n[tuning]\nsegment_size = "256KiB"')
+    seal_first_segment(network)
+    values = network.read_values()
+    network.kill_nodes() if source == "killed" else network.require_command("down")
+    # The clock of the change times can be coarser than the end of the network.
+    end_time_ns, probe_path = time.time_ns(), network.directory.with_name("probe")
+    require_setup(wait_until(lambda: probe_path.touch() or probe_path.stat().st_ctime_ns > end_time_ns, 5), "no tick")
+    contents = {path: path.read_bytes() for path in network.directory.glob(f"*/*/0000000001-*.{extension}")}
+    contents = {path.relative_to(network.directory): content for path, content in contents.items()}
+    for path in contents:
+        damage_bodies(network.directory / path)
+    if source == "copied":
+        original, network = network, create_network("copy")
+        copy_files(original, network)
+    assert_launch_is_refused(network, "too few nodes have the sealed block or records")
+    for path in (path for path in contents if path.parts[0] == "gateways" or path.parts[1] in "23"):
+        (network.directory / path).write_bytes(contents[path])
+    network.assert_launch()
+    assert network.read_values() == values
+
+
 def test_failed_launch_drops_restore_warning(network, create_network):
     copy, restored = create_network("copy"), create_network("restored")
     network.save_values(range(5))
@@ -168,10 +195,37 @@ def test_resume_deletes_foreign_trace_directory(create_network):
     assert list(path.parent.glob("*")) == [path]
 
 
-@pytest.mark.open_bug("the copy was started")
-def test_running_copy_of_earlier_release_is_refused(create_network):
-    """The fixture is a copy of a network that had not stopped."""
+def test_running_copy_of_release_0_4_0_is_refused(create_network):
+    """The fixture was killed, so the kernel has cleared the thread id that a running copy has."""
+    network, restored = create_network(), create_network("restored")
+    shutil.copytree(FIXTURE_DIRECTORY / "release-0.4.0/killed/data", network.directory)
+    with (network.directory / "liveness.bin").open("r+b") as file:
+        file.write(bytes([1, 1, 0, 0]))
+    assert_launch_is_refused(network, f"`wildgate up --from {network.directory}")
+    assert "not proven complete" in restored.launch_nodes("--from", network.directory).stderr
+    responses = json.loads((FIXTURE_DIRECTORY / "release-0.4.0/killed/responses.json").read_text())
+    assert restored.read_values() == [record["data"] for record in responses["records"]]
+
+
+@pytest.mark.parametrize("change", ["none", "chmod", "remount"])
+def test_network_of_release_0_4_0_resumes_after_a_power_loss(create_network, change):
     network = create_network()
     shutil.copytree(FIXTURE_DIRECTORY / "release-0.4.0/killed/data", network.directory)
-    require_setup(json.loads((network.directory / "network.json").read_text())["supervisor_pid"], "it had stopped")
+    write_liveness_file(network.directory, thread_id=1, boot_id="earlier")
+    if change == "chmod":
+        run_tool("chmod", "-R", "u+rw", network.directory)
+    elif change == "remount":
+        Path(shutil.copy(network.directory / "liveness.bin", network.directory / "new")).replace(
+            network.directory / "liveness.bin"
+        )
+    network.assert_launch()
+
+
+@pytest.mark.open_bug("the copy was started")
+def test_running_copy_of_earlier_release_is_refused(create_network):
+    """Only the pid distinguishes the fixture from a copy of its running network."""
+    network = create_network()
+    shutil.copytree(FIXTURE_DIRECTORY / "release-0.3.0/data", network.directory)
+    path = network.directory / "network.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"supervisor_pid": 1}))
     assert network.launch_nodes().returncode == 1, "the copy was started"

@@ -9,6 +9,7 @@ import uuid
 import pytest
 
 from harness.conditions import map_concurrently, repeat_in_background, require_setup, wait_until
+from harness.copies import write_liveness_file
 from harness.disks import Ext4Image, mount_fuse
 from harness.network import Network
 from harness.processes import (
@@ -146,29 +147,55 @@ def remove_lease_and_marker(network):
     (network.directory / "supervisor.lease").unlink()
 
 
-@pytest.mark.parametrize("has_lease", [True, False], ids=["frozen_supervisor", "earlier_release"])
-def test_launch_is_refused_while_the_logs_grow(stack, networks, has_lease):
+def imitate_release(network, release):
+    remove_lease_and_marker(network)
+    if release == "0.4.0":
+        write_liveness_file(network.directory, thread_id=network.descriptor["supervisor_pid"])
+    else:
+        path = network.directory / "network.json"
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"directory_device": None}))
+
+
+@pytest.mark.parametrize("release", [None, "0.4.0", "0.3.0"], ids=["frozen_supervisor", "earlier_release", "0.3.0"])
+def test_launch_is_refused_while_the_logs_grow(stack, networks, release):
     network, other = networks
     supervisor_pid = network.descriptor["supervisor_pid"]
     stack.enter_context(kill_at_exit(supervisor_pid))
     send_signal([supervisor_pid], signal.SIGSTOP)
-    if not has_lease:
-        remove_lease_and_marker(network)
+    if release:
+        imitate_release(network, release)
+        # As if it ran under another kernel, so that only its logs show it.
+        (network.directory / "liveness.bin").unlink(missing_ok=True)
     with repeat_in_background(network.write_records, 0.05):
         result = other.launch_nodes()
     assert (result.returncode, "already running" in result.stderr) == (1, True), result.stderr
     network.save_values([3])
 
 
-@pytest.mark.open_bug("a second network was started")
+@pytest.mark.parametrize(
+    "release", ["0.4.0", pytest.param("0.3.0", marks=pytest.mark.open_bug("a second network was started"))]
+)
 @pytest.mark.parametrize("networks", ["source"], indirect=True)
-def test_launch_beside_an_idle_network_of_an_earlier_release_is_refused(stack, networks):
+def test_launch_beside_an_idle_network_of_an_earlier_release_is_refused(stack, networks, release):
     network, other = networks
     pids = list_process_tree(network.descriptor["supervisor_pid"])
     stack.enter_context(kill_at_exit(pids[0]))
     send_signal(pids, signal.SIGSTOP)
+    imitate_release(network, release)
+    result = other.launch_nodes()
+    assert result.returncode == 1, "a second network was started"
+    assert "already running in it through another mount" in result.stderr
+
+
+@pytest.mark.parametrize("end", ["kill", "power_loss"])
+@pytest.mark.parametrize("networks", ["source"], indirect=True)
+def test_ended_network_of_release_0_4_0_resumes_through_another_mount(networks, end):
+    network, other = networks
+    network.kill_nodes()
     remove_lease_and_marker(network)
-    assert other.launch_nodes().returncode == 1, "a second network was started"
+    write_liveness_file(network.directory, *((0x40000000, None) if end == "kill" else (1, "earlier")))
+    other.assert_launch()
+    assert other.read_values() == [0, 1, 2]
 
 
 def test_temporary_directory_is_removed_only_once_abandoned(stack, mount_points):

@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from harness.conditions import require_setup, wait_until
+from harness.processes import run_tool
 
 
 def start_machines(fleet, *options):
@@ -120,9 +121,19 @@ def test_lost_last_vote_makes_the_validator_abstain(network, tmp_path):
     assert wait_until(lambda: count_state_losses(network), 30)
 
 
-@pytest.mark.parametrize("is_killed", [False, pytest.param(True, marks=pytest.mark.open_bug("it trusts its log"))])
-def test_older_log_on_a_machine_that_was_down(start_cluster, is_killed):
-    """No other validator runs, so none shows a certificate."""
+def wait_for_recent_votes(machine):
+    """The first write may have votes that were read before this call."""
+    path = machine.directory / "votes.wildgate-marker"
+    for _ in range(2):
+        time_ns = path.stat().st_mtime_ns
+        require_setup(wait_until(lambda time_ns=time_ns: path.stat().st_mtime_ns != time_ns, 30), "no vote is stored")
+
+
+@pytest.mark.parametrize(
+    "end", ["stop", "kill", pytest.param("power_loss", marks=pytest.mark.open_bug("it trusts its log"))]
+)
+def test_older_log_on_a_machine_that_was_down(start_cluster, end):
+    """No other validator runs, so none shows a certificate. A power loss can drop the file of recent votes."""
     cluster = start_cluster(4, validator_count=4)
     machine, log_path = cluster.machines[2], cluster.machines[2].directory / "validators/2/chain.log"
     cluster.inject_fault("crash", validators=[0])
@@ -131,9 +142,13 @@ def test_older_log_on_a_machine_that_was_down(start_cluster, is_killed):
     cluster.save_values([1])
     cluster.inject_fault("crash", validators=[1, 3])
     cluster.inject_fault("gateway_crash")
-    if not is_killed:
+    if end == "stop":
         machine.require_command("down", "--local")
+    else:
+        wait_for_recent_votes(machine)
     machine.kill_processes()
+    if end == "power_loss":
+        (machine.directory / "votes.wildgate-marker").write_bytes(b"")
     log_path.write_bytes(content)
     cluster.start_machines([machine])
 
@@ -142,6 +157,31 @@ def test_older_log_on_a_machine_that_was_down(start_cluster, is_killed):
 
     require_setup(wait_until(has_opened_log, 60), "validator 2 has not started")
     assert wait_until(cluster.list_lost_validators, 10) == [2], "it trusts its log"
+
+
+@pytest.mark.parametrize("is_restored", [False, True], ids=["killed", "backup_over_killed"])
+def test_recent_votes_make_no_intact_validator_abstain(start_cluster, is_restored):
+    """The restore leaves the votes of the later launch."""
+    cluster = start_cluster(2, validator_count=4)
+    cluster.save_values([0])
+    for machine in cluster.machines:
+        machine.require_command("down", "--local")
+        machine.kill_processes()
+        run_tool("cp", "-a", machine.directory, machine.directory.with_suffix(".backup"))
+    cluster.start_machines(cluster.machines)
+    cluster.wait_for_ready()
+    cluster.save_values([1])
+    for machine in cluster.machines:
+        wait_for_recent_votes(machine)
+    for machine in cluster.machines:
+        machine.kill_processes()
+        if is_restored:
+            run_tool("cp", "-a", f"{machine.directory.with_suffix('.backup')}/.", machine.directory)
+    cluster.start_machines(cluster.machines)
+    cluster.wait_for_ready()
+    cluster.save_values([2])
+    assert cluster.read_values() == ([0, 2] if is_restored else [0, 1, 2])
+    assert count_state_losses(cluster) == 0
 
 
 def test_touched_logs_lose_no_voting_state(network):

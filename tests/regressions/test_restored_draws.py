@@ -148,9 +148,7 @@ def test_upgrade_keeps_a_round_that_an_earlier_release_has_leaked(start_network)
 @pytest.mark.parametrize("source_name", ["directory", "snapshot"])
 def test_copy_keeps_a_round_that_an_earlier_release_has_leaked(tmp_path, start_network, create_network, source_name):
     original, copy = start_network('beacon_period = "1h"'), create_network("copy")
-    original.inject_fault("leak_round", count=1)
-    original.save_records([build_draw("selected", 9)])
-    wait_for_public_round(original, 9)
+    leak_round_9(original)
     original.stop_nodes()
     # Releases up to 0.3.0 stored no leaked round.
     shutil.rmtree(original.directory / "operators")
@@ -159,6 +157,48 @@ def test_copy_keeps_a_round_that_an_earlier_release_has_leaked(tmp_path, start_n
     copy.start_nodes("--from", sources[source_name])
 
     assert_future_round_is_late(copy)
+
+
+def test_machines_keep_a_round_that_the_snapshots_release_has_leaked(tmp_path, start_network, create_cluster):
+    original, snapshot_path = start_network('beacon_period = "1h"'), tmp_path / "original.snapshot"
+    leak_round_9(original)
+    original.stop_nodes()
+    shutil.rmtree(original.directory / "operators")
+    original.require_command("snapshot", snapshot_path)
+    cluster = create_cluster(4, False)
+    cluster.init_network("validators = 4", "--from", snapshot_path)
+    cluster.start_machines(cluster.machines)
+    cluster.wait_for_ready()
+
+    assert_future_round_is_late(cluster)
+
+
+@pytest.mark.parametrize("machine_count", [3, 4])
+def test_upgrade_of_machines_keeps_a_round_that_an_earlier_release_has_leaked(start_cluster, machine_count):
+    """Of four machines, that of the gateway has no operator. It starts last, after a restart of operator 0's."""
+    cluster = start_cluster(machine_count, 'beacon_period = "1h"', validator_count=4)
+    leak_round_9(cluster)
+    for machine in cluster.machines:
+        machine.require_command("down", "--local")
+        machine.kill_processes()
+        path = machine.directory / "history.json"
+        path.write_text(
+            json.dumps(json.loads(path.read_text()) | {"format_version": 1, "launch_id": None, "marker": None})
+        )
+        shutil.rmtree(machine.directory / "operators", ignore_errors=True)
+    gateway_machine, *others = cluster.machines
+    cluster.start_machines(others)
+    others[-1].kill_processes()
+    cluster.start_machines([others[-1], gateway_machine])
+    cluster.wait_for_ready()
+
+    assert_future_round_is_late(cluster)
+
+
+def leak_round_9(network):
+    network.inject_fault("leak_round", count=1)
+    network.save_records([build_draw("selected", 9)])
+    wait_for_public_round(network, 9)
 
 
 def assert_future_round_is_late(network):

@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from harness.conditions import require_setup, wait_until
+from harness.copies import damage_bodies
 from harness.processes import run_tool
 from harness.records import build_bet
 
@@ -185,13 +186,15 @@ def test_machines_whose_segments_are_all_damaged_are_refused(start_cluster):
     assert any(machine.boot_machine() for machine in cluster.machines), "every machine has started"
 
 
+@pytest.mark.parametrize("is_damaged", [False, True], ids=["absent", "damaged"])
 @pytest.mark.parametrize("extension", ["blocks", "data"])
-def test_backups_without_segments_are_refused(start_cluster, extension):
+def test_backups_without_segments_are_refused(start_cluster, extension, is_damaged):
     def restore_without_files(machines):
         for machine in machines:
             shutil.rmtree(machine.directory)
-            ignore_files = shutil.ignore_patterns(f"*.{extension}")
-            shutil.copytree(machine.directory.with_suffix(".backup"), machine.directory, ignore=ignore_files)
+            shutil.copytree(machine.directory.with_suffix(".backup"), machine.directory)
+            for path in machine.directory.glob(f"*/*/*.{extension}"):
+                damage_bodies(path) if is_damaged else path.unlink()
 
     cluster = start_with_segments(start_cluster)
     values = cluster.read_values()

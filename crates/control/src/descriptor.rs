@@ -134,6 +134,11 @@ impl NetworkDescriptor {
         self.supervisor_pid.is_some() && Self::read_running(data_dir).is_err()
     }
 
+    /// Whether this is a network on one machine that has recorded no stop.
+    pub(crate) fn has_local_supervisor(&self) -> bool {
+        self.supervisor_pid.is_some() && self.machines.len() == 1
+    }
+
     pub fn is_from_other_device(&self, data_dir: &DataDir) -> Result<bool> {
         let device = data_dir.read_device()?.to_string();
         Ok(self.directory_device.as_ref().is_some_and(|stored| *stored != device))

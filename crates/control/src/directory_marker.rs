@@ -13,6 +13,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
 use wildgate_directory::ConfirmedBlock;
 use wildgate_directory::confirmation_file::{
@@ -36,6 +37,15 @@ pub struct DirectoryMarker {
     /// The creation times of the confirmation files, by gateway index.
     #[serde(default)]
     confirmation_times: Vec<Option<SystemTime>>,
+    /// Whether each of those files has a second link instead, which a restore that creates the file again omits.
+    #[serde(default)]
+    has_confirmation_links: bool,
+}
+
+/// Bypasses the attribute caches of FUSE and NFS. `None` if the file system does not report it.
+fn read_link_count(path: &Path) -> Option<u32> {
+    let status = statx(CWD, path, AtFlags::STATX_FORCE_SYNC, StatxFlags::NLINK).ok()?;
+    (status.stx_mask & StatxFlags::NLINK.bits() != 0).then_some(status.stx_nlink)
 }
 
 /// Also `None` for a file that a running gateway has just renamed.
@@ -56,6 +66,7 @@ impl DirectoryMarker {
             creation_time: metadata.created().ok(),
             directory_inode,
             confirmation_times: Vec::new(),
+            has_confirmation_links: false,
         })
     }
 
@@ -67,7 +78,14 @@ impl DirectoryMarker {
             0 => Vec::new(),
             _ => create_confirmation_files(data_dir, id, gateway_count)?,
         };
-        let confirmation_times = paths.iter().map(|path| read_creation_time(path)).collect::<Result<_>>()?;
+        let confirmation_times =
+            paths.iter().map(|path| read_creation_time(path)).collect::<Result<Vec<_>>>()?;
+        let has_confirmation_links = confirmation_times.contains(&None)
+            && paths.iter().enumerate().all(|(index, path)| {
+                fs::hard_link(path, data_dir.get_marker_link_path(id, index)).is_ok()
+                    && File::open(path).and_then(|file| file.sync_all()).is_ok()
+                    && read_link_count(path) == Some(2)
+            });
         let path = data_dir.get_marker_path(id);
         let create_file = || {
             recreate_file(&path, PRIVATE_FILE_MODE)?.sync_all()?;
@@ -75,15 +93,24 @@ impl DirectoryMarker {
             fs::metadata(&path)
         };
         let metadata = create_file().with_context(|| format!("cannot create {}", path.display()))?;
-        Ok(Self { confirmation_times, ..Self::new(id, &metadata, data_dir)? })
+        Ok(Self { confirmation_times, has_confirmation_links, ..Self::new(id, &metadata, data_dir)? })
     }
 
     /// Call it once `history.json` has this marker.
     pub fn remove_other_markers(&self, data_dir: &DataDir) -> Result<()> {
-        let (own_path, paths) = (data_dir.get_marker_path(self.id), list_directory(data_dir.get_path())?);
-        let mut other_paths = paths.iter().filter(|path| data_dir.is_marker_path(path) && **path != own_path);
+        let link_paths =
+            (0..self.confirmation_times.len()).map(|index| data_dir.get_marker_link_path(self.id, index));
+        let own_paths = Vec::from_iter(link_paths.chain([data_dir.get_marker_path(self.id)]));
+        let paths = list_directory(data_dir.get_path())?;
+        let mut other_paths =
+            paths.iter().filter(|path| data_dir.is_marker_path(path) && !own_paths.contains(path));
         other_paths.try_for_each(|path| remove_file(path))?;
         remove_other_confirmation_files(data_dir, self.id)
+    }
+
+    /// Seconds and nanoseconds.
+    pub fn get_change_time(&self) -> (i64, i64) {
+        self.change_time
     }
 
     pub fn get_id(&self) -> u32 {
@@ -111,6 +138,7 @@ impl DirectoryMarker {
         for ((path, _), expected_time) in files.iter().zip(&self.confirmation_times) {
             is_own &=
                 expected_time.zip(read_creation_time(path)?).is_none_or(|(expected, time)| expected == time);
+            is_own &= !self.has_confirmation_links || read_link_count(path) != Some(1);
         }
         Ok(is_own)
     }
@@ -151,6 +179,7 @@ mod tests {
                 .map(|seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)),
             directory_inode: Some(1),
             confirmation_times: Vec::new(),
+            has_confirmation_links: false,
         };
         for (case, other, expected) in [
             ("remount", create_marker(8, 100, None), true),

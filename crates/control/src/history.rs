@@ -10,10 +10,11 @@ use wildgate_directory::file_copies::write_json_with_copy;
 use wildgate_directory::receipt_file::RECEIPT_FILE_NAME;
 use wildgate_plan::PersistentFaultState;
 use wildgate_scenario::fault::Disk;
-use wildgate_types::{Peer, Rank};
+use wildgate_types::{Peer, Rank, Round};
 
 use crate::descriptor::NetworkDescriptor;
 use crate::directory_marker::DirectoryMarker;
+use crate::legacy_liveness::UnfinishedLaunch;
 use crate::snapshot::RestoreSummary;
 
 /// A supervisor stores this version before it starts a node. Earlier releases read only lower ones, and so refuse the
@@ -88,6 +89,12 @@ pub struct MachineHistory {
     /// On one of several machines, each validator's last vote at the stop, until the next launch.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub last_votes: BTreeMap<u16, Rank>,
+    /// The future rounds that this machine's draws named at an upgrade from 0.3.0 or earlier, for another machine's operator.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub drawn_rounds: BTreeSet<Round>,
+    /// Whether this machine has that operator, and has yet to fetch them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_drawn_rounds: bool,
     /// The result of `--from`, until a launch has reported it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unreported_restore: Option<RestoreSummary>,
@@ -128,6 +135,11 @@ impl MachineHistory {
 
     /// Whether `data_dir` is a copy of a network that was running or killed.
     pub fn is_unclean_copy(&self, data_dir: &DataDir) -> Result<bool> {
+        if self.marker.is_none() {
+            return Ok(UnfinishedLaunch::read_from(data_dir).is_some_and(|launch| launch.is_copy(data_dir))
+                && NetworkDescriptor::read_from(data_dir.get_path())
+                    .is_ok_and(|file| file.has_local_supervisor()));
+        }
         Ok(self.lacks_clean_stop && self.is_copy(data_dir)?)
     }
 

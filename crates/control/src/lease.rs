@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::fs::FsWord;
 use wildgate_directory::boot_id::get_boot_id;
 use wildgate_directory::data_dir::{
@@ -32,6 +32,7 @@ use wildgate_types::{ByteArray, hash_parts};
 
 use crate::descriptor::NetworkDescriptor;
 use crate::history::MachineHistory;
+use crate::legacy_liveness::{UnfinishedLaunch, get_liveness_path};
 use crate::lock::has_copied_lock;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
@@ -139,16 +140,45 @@ fn observe_earlier_release(data_dir: &DataDir) -> Result<LeaseState> {
     let mut expired_content = EXPIRED_CONTENT.lock().expect("no holder of the mutex panics");
     if expired_content.as_deref() != Some(EARLIER_RELEASE_CONTENT) && matches!(may_run_elsewhere(), Ok(true))
     {
-        let (deadline, mut logs) = (Instant::now() + EXPIRY_TIMEOUT, LogActivity::new(data_dir));
-        while Instant::now() < deadline {
-            std::thread::sleep(POLL_INTERVAL);
-            if logs.has_changed(Instant::now() >= deadline)? {
-                return Ok(LeaseState::Renewed);
-            }
+        if wait_for_log_change(data_dir)? {
+            return Ok(LeaseState::Renewed);
         }
         *expired_content = Some(EARLIER_RELEASE_CONTENT.to_vec());
     }
     Ok(LeaseState::Released)
+}
+
+/// Returns `false` after `EXPIRY_TIMEOUT`.
+fn wait_for_log_change(data_dir: &DataDir) -> Result<bool> {
+    let (deadline, mut logs) = (Instant::now() + EXPIRY_TIMEOUT, LogActivity::new(data_dir));
+    while Instant::now() < deadline {
+        std::thread::sleep(POLL_INTERVAL);
+        if logs.has_changed(Instant::now() >= deadline)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Fails if a release without a lease runs in `data_dir`. Call it before a launch that has found the locks free.
+pub(crate) fn check_earlier_release(data_dir: &DataDir) -> Result<()> {
+    let lacks_marker = || MachineHistory::read_from(data_dir).is_ok_and(|history| history.marker.is_none());
+    let descriptor = NetworkDescriptor::read_from(data_dir.get_path()).ok();
+    let Some(descriptor) = descriptor.filter(|file| file.has_local_supervisor() && lacks_marker()) else {
+        return Ok(());
+    };
+    let problem =
+        "a network of an earlier release is already running in it through another mount; stop it there";
+    // Releases up to 0.3.0 stored no device number, so each mount may be another one.
+    ensure!(descriptor.directory_device.is_some() || !wait_for_log_change(data_dir)?, "{problem}");
+    let is_alive = |launch: UnfinishedLaunch| launch.is_from_this_boot() && !launch.is_copy(data_dir);
+    ensure!(
+        !(descriptor.is_from_other_device(data_dir)?
+            && UnfinishedLaunch::read_from(data_dir).is_some_and(is_alive)),
+        "{problem}. If this is a snapshot of its file system, or that has failed, delete {}",
+        get_liveness_path(data_dir).display()
+    );
+    Ok(())
 }
 
 /// Blocks for up to `EXPIRY_TIMEOUT` if the lease is from another lock domain.

@@ -20,6 +20,7 @@ pub mod key_repair;
 pub mod launcher;
 pub mod launcher_pipe;
 mod lease;
+mod legacy_liveness;
 pub mod lock;
 mod machine_dir;
 mod network_options;

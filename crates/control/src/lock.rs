@@ -23,7 +23,7 @@ use wildgate_directory::data_dir::{
 
 use crate::control_client::ControlClient;
 use crate::descriptor::NetworkDescriptor;
-use crate::lease::{Lease, LeaseState, observe_lease};
+use crate::lease::{Lease, LeaseState, check_earlier_release, observe_lease};
 pub use crate::lease::{release_lease, set_expired_lease};
 use crate::machine_dir::{find_local_machine, is_client_dir};
 use crate::open_file::OpenFile;
@@ -219,6 +219,7 @@ fn try_acquire_lock(data_dir: &DataDir) -> Result<Option<DirectoryLock>> {
     if is_running(data_dir)? {
         return Ok(None);
     }
+    check_earlier_release(data_dir)?;
     let path = data_dir.get_lock_path();
     let file = File::options().create(true).append(true).mode(PRIVATE_FILE_MODE).open(&path)?;
     if !is_acquired(file.try_lock())? {

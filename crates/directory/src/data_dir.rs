@@ -173,6 +173,16 @@ impl DataDir {
         self.0.join(format!("{id:08x}.{MARKER_EXTENSION}"))
     }
 
+    /// A second link to the confirmation file of `gateway_index`, on a file system without creation times.
+    pub fn get_marker_link_path(&self, id: u32, gateway_index: usize) -> PathBuf {
+        self.0.join(format!("{id:08x}-{gateway_index}.{MARKER_EXTENSION}"))
+    }
+
+    /// The recent votes of the validators on one of several machines. It is removed with the earlier markers.
+    pub fn get_recent_votes_path(&self) -> PathBuf {
+        self.0.join(format!("votes.{MARKER_EXTENSION}"))
+    }
+
     /// Holds the disk space for the record of the stop. It is removed with the earlier markers.
     pub fn get_reserve_path(&self) -> PathBuf {
         self.0.join(format!("reserve.{MARKER_EXTENSION}"))

@@ -16,7 +16,7 @@ pub struct DurableVote {
 }
 
 impl DurableVote {
-    /// Call it once the process has ended.
+    /// While the process runs, the result is at most its last fsynced vote: a later position belongs to a later epoch.
     pub fn read_rank(&self) -> Rank {
         let (epoch, position) = (self.epoch.load(Ordering::Acquire), self.position.load(Ordering::Acquire));
         Rank { view: View::new(Epoch(epoch), (position >> u32::BITS) as u32), step: position as u32 }

@@ -55,16 +55,29 @@ impl NodeLog {
     }
 }
 
+fn open_validator_logs(data_dir: &DataDir, scenario: &Scenario) -> Result<StoredLogs> {
+    // A restore over the directory leaves the log of a gateway that was adopted later.
+    StoredLogs::open_nodes(data_dir, scenario.list_identities(Role::Validator).collect())
+}
+
+/// Reads every sealed segment. The result holds until a node starts, which may repair them.
+pub fn read_intact_coverage(data_dir: &DataDir, scenario: &Scenario) -> Option<Vec<LogCoverage>> {
+    run_in_thread_pool(
+        || Ok(open_validator_logs(data_dir, scenario)?.read_coverage(data_dir, scenario, true)),
+    )
+    .ok()?
+}
+
 /// `confirmed_blocks` has the last one of each machine. `other_coverage` is that of all other machines, if it is known.
 pub fn summarize_logs(
     data_dir: &DataDir,
     scenario: &Scenario,
     confirmed_blocks: &[ConfirmedBlock],
+    intact_coverage: Option<Vec<LogCoverage>>,
     other_coverage: Option<&[LogCoverage]>,
 ) -> Result<LogSummary> {
     run_in_thread_pool(|| {
-        // A restore over the directory leaves the log of a gateway that was adopted later.
-        let stored = StoredLogs::open_nodes(data_dir, scenario.list_identities(Role::Validator).collect())?;
+        let stored = open_validator_logs(data_dir, scenario)?;
         let measure_log = |log: &NodeLog| {
             let Peer::Validator(index) = log.owner else { return None };
             let heights = log.uncommitted_blocks.iter().map(|block| block.get_height());
@@ -79,14 +92,7 @@ pub fn summarize_logs(
             height: log.reader.get_committed_height(),
             rank: log.certificate.as_ref().map(|certificate| certificate.vote.rank).unwrap_or_default(),
         };
-        let read_coverage = || {
-            let open_log = |gateway| NodeLog::open_log(&stored.committee, data_dir, gateway).transpose();
-            let gateway_logs: Vec<_> =
-                scenario.list_identities(Role::Gateway).filter_map(open_log).collect::<Result<_>>()?;
-            let logs = gateway_logs.iter().chain(&stored.logs);
-            logs.map(|log| log.read_coverage(data_dir)).collect::<Result<Vec<_>>>()
-        };
-        let coverage = read_coverage().ok();
+        let coverage = intact_coverage.or_else(|| stored.read_coverage(data_dir, scenario, false));
         Ok(LogSummary {
             lost_height: (coverage.as_ref().zip(other_coverage)).and_then(|(own, others)| {
                 stored.find_uncovered_height(&Vec::from_iter(own.iter().chain(others)))

@@ -16,6 +16,7 @@ use wildgate_types::{Committee, Height, Peer};
 
 use crate::archived_records::ArchivedRecords;
 use crate::file_chain::read_file_chain;
+use crate::leaked_rounds::{lacks_round_files, list_drawn_rounds, store_drawn_rounds};
 use crate::log_writer::{RestoreTarget, write_logs};
 use crate::run_in_thread_pool;
 use crate::stored_floor::check_floor;
@@ -93,6 +94,14 @@ pub fn restore_machines(
         read_file_chain(&committee, chain)
             .and_then(|chain| write_logs(&committee, &manifest, chain, &nodes, RestoreTarget::Machines))
             .with_context(|| format!("cannot restore {}", source.display()))?;
+        // No machine has both the draws and the files of all operators later.
+        let [gateway_dirs, operator_dirs] = [Role::Gateway, Role::Operator]
+            .map(|role| Vec::from_iter(manifest.scenario.list_identities(role).map(get_node_dir)));
+        if lacks_round_files(&operator_dirs)
+            && let Some(rounds) = list_drawn_rounds(&committee, &gateway_dirs)
+        {
+            store_drawn_rounds(committee.get_network_id(), &rounds, &operator_dirs)?;
+        }
         Ok(())
     })
 }

@@ -51,7 +51,7 @@ impl StoredLogs {
         ranks.max_by_key(|(_, rank)| *rank).map(|(log, _)| log)
     }
 
-    fn list_validator_logs(&self) -> impl Iterator<Item = &NodeLog> {
+    pub fn list_validator_logs(&self) -> impl Iterator<Item = &NodeLog> {
         self.logs.iter().filter(|log| matches!(log.owner, Peer::Validator(_)))
     }
 
@@ -216,7 +216,7 @@ pub fn check_resume(
             );
         }
         let index = RetentionIndex::read_from(data_dir)?;
-        if let Some(height) = logs.find_lost_height(data_dir, index.get_audited_height())? {
+        if let Some(height) = logs.find_lost_height(data_dir, history, index.get_audited_height())? {
             // Without the index, removed heights look like lost ones.
             if scenario.retain.is_some() && !data_dir.get_retention_dir().join("index.json").exists() {
                 check_floor(data_dir, scenario, &index)?;

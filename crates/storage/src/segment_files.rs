@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use wildgate_types::Height;
@@ -22,6 +23,8 @@ pub struct SegmentFiles {
     pub last_height: Height,
     pub block_bytes: u64,
     pub data_bytes: u64,
+    /// The later one of the two files, in seconds and nanoseconds.
+    pub change_time: (i64, i64),
 }
 
 /// Ascending. It takes no lock, and includes a segment that the node is still sealing.
@@ -33,13 +36,15 @@ pub fn list_segment_files(directory: &Path) -> io::Result<Vec<SegmentFiles>> {
         let Some((first_height, last_height, extension)) = name.to_str().and_then(parse_file_name) else {
             continue;
         };
-        let size = match entry.metadata() {
+        let metadata = match entry.metadata() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
-            result => count_allocated_bytes(&result?),
+            result => result?,
         };
         let empty = SegmentFiles { first_height, last_height, ..SegmentFiles::default() };
         let files = segments.entry((first_height, last_height)).or_insert(empty);
-        *(if extension == BLOCKS_EXTENSION { &mut files.block_bytes } else { &mut files.data_bytes }) = size;
+        *(if extension == BLOCKS_EXTENSION { &mut files.block_bytes } else { &mut files.data_bytes }) =
+            count_allocated_bytes(&metadata);
+        files.change_time = files.change_time.max((metadata.ctime(), metadata.ctime_nsec()));
     }
     Ok(segments.into_values().collect())
 }

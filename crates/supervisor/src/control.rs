@@ -87,6 +87,9 @@ fn create_machine_routes() -> Router<Arc<Supervisor>> {
     let get_log_evidence = async move |State(supervisor): SupervisorExtractor, Query(query)| {
         supervisor.read_log_evidence(query).await.map(Json).map_err(convert_error)
     };
+    let list_drawn_rounds = async move |State(supervisor): SupervisorExtractor| {
+        Json(supervisor.state.lock().history.drawn_rounds.clone())
+    };
     let list_node_files = async move |State(supervisor): SupervisorExtractor| {
         read_node_files(&supervisor.environment.data_dir, supervisor.get_settings())
             .map(Json)
@@ -98,6 +101,7 @@ fn create_machine_routes() -> Router<Arc<Supervisor>> {
         .route("/v1/machine/gateways", post(adopt_gateway))
         .route(CONFIRMATIONS_PATH, get(list_confirmations))
         .route(crate::restored_machine::LOG_EVIDENCE_PATH, get(get_log_evidence))
+        .route(crate::legacy_leaks::DRAWN_ROUNDS_PATH, get(list_drawn_rounds))
         .route(MACHINE_TRACE_PATH, post(get_machine_trace))
         .route(FAILURE_LOGS_PATH, get(list_failure_logs))
         .route(NODE_FILES_PATH, get(list_node_files))

@@ -40,6 +40,7 @@ use crate::controller::{MachineLinks, Replica};
 use crate::limits::get_validator_index;
 use crate::node::NodeEnvironment;
 use crate::pair_keys::PairKeyIssuer;
+use crate::recent_votes::read_recent_votes;
 use crate::restored_machine::LogComparison;
 use crate::resume::{
     check_directory, record_beacon_continuity, record_launch, select_instance_id, store_final_history,
@@ -74,6 +75,8 @@ async fn serve_as_supervisor() -> Result<()> {
         result = supervisor.run_network(request.election_delay) => result,
         result = control::serve_control(Arc::clone(&supervisor), listener) => result,
         never = supervisor.monitor_disk() => match never {},
+        never = supervisor.store_recent_votes() => match never {},
+        never = supervisor.wait_for_drawn_rounds() => match never {},
         _ = signals.receive_signal() => log_stop("a signal"),
         () = launcher.wait_for_close() => log_stop("the launcher's exit"),
         () = supervisor.stop_requested.notified() => {
@@ -165,6 +168,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     let mut min_votes = check_directory(data_dir, &settings, &history)?;
     history.unproven_validators.extend(min_votes.keys().map(|index| (*index, Disk::Rollback)));
     min_votes.append(&mut history.last_votes);
+    min_votes.append(&mut read_recent_votes(data_dir, &history));
     remove_file(&data_dir.get_findings_path())?;
     remove_trace_files(data_dir)?;
     remove_empty_directory(&data_dir.get_observation_dir())?;
@@ -213,7 +217,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     let state = State {
         retention: retention::RetentionFloors::read_from(data_dir, &addresses.settings.scenario)?,
         replica: Replica::open_replica(data_dir, &addresses.settings, &history)?,
-        comparison: LogComparison::new(&addresses.settings, &history),
+        comparison: LogComparison::new(data_dir, &addresses.settings, &history),
         plan,
         clock: NetworkClock::new(0),
         history,

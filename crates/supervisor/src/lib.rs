@@ -28,6 +28,7 @@ mod modification_times;
 mod node;
 mod openapi;
 mod pair_keys;
+mod recent_votes;
 mod reconcile;
 mod replication;
 mod restored_machine;

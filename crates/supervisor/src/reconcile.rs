@@ -20,6 +20,7 @@ use wildgate_types::{Height, NodeKeys, Peer, Rank, ValidatorIndex};
 
 use crate::controller::compute_silence_timeout;
 use crate::gateway_ownership::GatewayOwnership;
+use crate::legacy_leaks::FETCHING_OPERATOR;
 use crate::modification_times::advance_modification_times;
 use crate::node::{Directive, NodeStatus, spawn_node};
 use crate::sockets::Listeners;
@@ -305,6 +306,7 @@ impl Supervisor {
                 Directive { heal_count: plan.heal_count, ..node.handle.directive.borrow().clone() };
             next.should_run = may_start
                 && effects.crashes.is_empty()
+                && !(identity == FETCHING_OPERATOR && state.history.awaits_drawn_rounds)
                 && self.addresses.get_machine(identity, &plan.lasting) == settings.machine;
             if role == Role::Operator {
                 next.should_run &= share_tenure.is_some();

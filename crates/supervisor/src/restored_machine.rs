@@ -18,11 +18,12 @@ use serde::{Deserialize, Serialize};
 use wildgate_control::ConfirmedBlock;
 use wildgate_control::history::MachineHistory;
 use wildgate_control::settings::Settings;
+use wildgate_directory::data_dir::DataDir;
 use wildgate_directory::receipt_file::read_receipt_blocks;
 use wildgate_directory::role::Role;
 use wildgate_plan::PersistentFaultState;
 use wildgate_scenario::fault::Disk;
-use wildgate_snapshot::{LogCoverage, LogPosition, LogSummary, summarize_logs};
+use wildgate_snapshot::{LogCoverage, LogPosition, LogSummary, read_intact_coverage, summarize_logs};
 use wildgate_types::Height;
 use wildgate_types::counts::format_count;
 
@@ -69,6 +70,8 @@ pub(crate) struct LogComparison {
     /// Why no node may start yet.
     pub pending: Option<String>,
     start_time: Instant,
+    /// That of a copy, until its nodes start.
+    intact_coverage: Option<Vec<LogCoverage>>,
     /// The last one for another machine, with a time before its logs were read.
     summary: Arc<Mutex<Option<(Instant, LogSummary)>>>,
 }
@@ -82,12 +85,15 @@ fn exceeds_fault_limit(settings: &Settings) -> bool {
 }
 
 impl LogComparison {
-    pub fn new(settings: &Settings, history: &MachineHistory) -> Self {
+    pub fn new(data_dir: &DataDir, settings: &Settings, history: &MachineHistory) -> Self {
         let is_needed = settings.placement.hosts.len() > 1
             && !history.started_nodes.is_empty()
             && (history.awaits_confirmations || exceeds_fault_limit(settings));
         let pending = is_needed.then(|| "comparing its log with the other machines".to_owned());
-        Self { pending, start_time: Instant::now(), summary: Arc::default() }
+        let intact_coverage = (is_needed && history.awaits_confirmations)
+            .then(|| read_intact_coverage(data_dir, &settings.scenario))
+            .flatten();
+        Self { pending, intact_coverage, start_time: Instant::now(), summary: Arc::default() }
     }
 }
 
@@ -183,13 +189,14 @@ impl Supervisor {
     ) -> Result<LogEvidence> {
         let (data_dir, scenario) = (self.environment.data_dir.clone(), self.get_settings().scenario.clone());
         let cache = Arc::clone(&self.state.lock().comparison.summary);
+        let intact_coverage = self.state.lock().comparison.intact_coverage.clone();
         // The task outlasts a request that times out, so that the next one finds its result.
         let min_time = Instant::now().checked_sub(Duration::from_millis(max_age_ms));
         let read_summary = move || {
             let mut cache = cache.lock();
             let entry = match cache.take().filter(|(time, _)| Some(*time) >= min_time) {
                 Some(entry) => entry,
-                None => (Instant::now(), summarize_logs(&data_dir, &scenario, &[], None)?),
+                None => (Instant::now(), summarize_logs(&data_dir, &scenario, &[], intact_coverage, None)?),
             };
             anyhow::Ok(cache.insert(entry).1.clone())
         };
@@ -224,7 +231,9 @@ impl Supervisor {
         let blocks = Vec::from_iter(others.iter().filter_map(|other| other.confirmed_block).chain(own_block));
         let coverage: Option<Vec<_>> = others.iter().map(|other| other.coverage.clone()).collect();
         let coverage = coverage.filter(|_| unanswered.is_empty()).map(|coverage| coverage.concat());
-        let read_summary = move || summarize_logs(&data_dir, &scenario, &blocks, coverage.as_deref());
+        let intact_coverage = self.state.lock().comparison.intact_coverage.clone();
+        let read_summary =
+            move || summarize_logs(&data_dir, &scenario, &blocks, intact_coverage, coverage.as_deref());
         let summary = tokio::task::spawn_blocking(read_summary).await??;
         if let Some(height) = summary.lost_height {
             bail!(
@@ -270,7 +279,7 @@ impl Supervisor {
             history.unproven_validators.extend(behind.map(|(index, _)| (*index, Disk::Rollback)));
         }
         self.store_history(state, history)?;
-        state.comparison.pending = None;
+        (state.comparison.pending, state.comparison.intact_coverage) = (None, None);
         self.environment.status_changed.notify_one();
         Ok(true)
     }

@@ -101,7 +101,7 @@ pub(crate) fn record_beacon_continuity(
     is_new_instance: bool,
     history: &mut MachineHistory,
 ) -> Result<()> {
-    import_leaked_rounds(data_dir, settings, history.launch_id.is_none())?;
+    import_leaked_rounds(data_dir, settings, history)?;
     let may_be_copy = is_new_instance || history.may_be_copy(data_dir)?;
     let last_launch_id = history.launch_id.replace(rand::random());
     if !std::mem::replace(&mut history.is_launch_id_unused, true) {

@@ -74,6 +74,9 @@ impl Supervisor {
         };
         let mut status = node.handle.status.borrow().clone();
         status.report.pending = state.comparison.pending.clone().or(status.report.pending);
+        if identity == crate::legacy_leaks::FETCHING_OPERATOR && state.history.awaits_drawn_rounds {
+            status.report.pending = Some("waiting for a gateway's machine after the upgrade".to_owned());
+        }
         status
     }
 

@@ -167,6 +167,7 @@ mod tests {
             last_height: Height(10 * index + 10),
             block_bytes: 1,
             data_bytes: 10,
+            ..SegmentFiles::default()
         };
         let list_segments = |count| (0..count).map(create_segment).collect();
         NetworkFiles {

@@ -116,9 +116,7 @@ impl ProcessTrace {
     }
 
     pub fn read_durable_vote(&self) -> wildgate_types::Rank {
-        let state = self.machine.state.lock();
-        let buffer = state.buffers.get(&self.identity);
-        buffer.map(|buffer| buffer.reader.buffer.get_header().durable_vote.read_rank()).unwrap_or_default()
+        self.machine.read_durable_vote(self.identity)
     }
 }
 
@@ -154,6 +152,13 @@ impl MachineTrace {
     pub fn new(settings: FindingSettings, is_spread: bool) -> Arc<Self> {
         let state = MachineState { drain_time_us: get_monotonic_time_us(), ..MachineState::default() };
         Arc::new(Self { instance_id: rand::random(), settings, is_spread, state: state.into() })
+    }
+
+    /// That of the current process of `identity`, if any.
+    pub fn read_durable_vote(&self, identity: Peer) -> wildgate_types::Rank {
+        let state = self.state.lock();
+        let buffer = state.buffers.get(&identity);
+        buffer.map(|buffer| buffer.reader.buffer.get_header().durable_vote.read_rank()).unwrap_or_default()
     }
 
     /// For a new process of `identity`. `has_predecessor` is set only for a gateway, if the app may have used it before.
