@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+import wildgate
 from harness.conditions import require_setup, wait_until
 from harness.copies import damage_bodies
 from harness.processes import run_tool
@@ -161,6 +162,30 @@ def test_backup_of_a_rolled_back_validator_that_has_recovered_is_behind(start_cl
     restore_backups(restored_machines)
     cluster.start_machines([*witnesses, restored_machines[0]])
     assert "an earlier backup" in str(restored_machines[1].boot_machine())
+
+
+@pytest.mark.parametrize("restored_count", [0, 1, 4])
+def test_iterator_gets_421_only_if_a_restore_has_undone_its_launch(create_cluster, restored_count):
+    """The iterator has read position 1 in a launch after the backups. The client also has the id of `network.json`."""
+    cluster = start_with_backups(create_cluster, 4)
+    cluster.start_machines(cluster.machines)
+    cluster.wait_for_ready()
+    cluster.save_values([1])
+    client = wildgate.Client(cluster.get_url(), instance_id=cluster.descriptor["instance_id"])
+    records = client.follow_records()
+    assert [next(records)["data"] for _ in range(2)] == [0, 1]
+    stop_machines(cluster.machines)
+    restore_backups(cluster.machines[:restored_count])
+    cluster.start_machines(cluster.machines)
+    cluster.wait_for_ready()
+    cluster.save_values([2, 3])
+    if restored_count < len(cluster.machines):
+        assert next(records)["data"] == 2
+        return
+    with pytest.raises(wildgate.ApiError) as error:
+        pytest.fail(f"the stream has skipped to {next(records)['data']}")
+    assert error.value.status == 421
+    assert [record["data"] for record in client.read_records()] == [0, 2, 3]
 
 
 def start_with_segments(start_cluster):

@@ -77,6 +77,7 @@ impl NetworkAddresses {
             .chain(&access.allowed_hosts);
         HttpAccess {
             instance_id: self.compute_instance_id(),
+            launch_instance_ids: Vec::new(),
             write_token: self.settings.get_write_token(),
             control_token: Some(self.settings.control_token.clone()),
             allowed_hosts: hosts.cloned().collect(),

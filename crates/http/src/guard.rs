@@ -38,8 +38,9 @@ pub(crate) fn check_host(access: &HttpAccess, version: Version, headers: &Header
 
 /// A port can pass to another network while a client still has its address.
 pub(crate) fn check_instance(access: &HttpAccess, headers: &HeaderMap) -> Result<(), Problem> {
+    let mut accepted_ids = [&access.instance_id].into_iter().chain(access.launch_instance_ids.iter().rev());
     match headers.get(INSTANCE_HEADER) {
-        Some(expected) if *expected != access.instance_id => Err(Problem::new(
+        Some(expected) if !accepted_ids.any(|id| expected == id) => Err(Problem::new(
             StatusCode::MISDIRECTED_REQUEST,
             format!(
                 "the network with instance_id {expected:?} is not running at this address; another one is"

@@ -72,7 +72,8 @@ async fn serve_routes<Answer: Future<Output = Response> + Send + 'static>(
         cors: build_cors_layer(),
         write_route,
     });
-    let instance_id = HeaderValue::try_from(&access.instance_id).map_err(io::Error::other)?;
+    let instance_id = access.launch_instance_ids.last().unwrap_or(&access.instance_id);
+    let instance_id = HeaderValue::try_from(instance_id).map_err(io::Error::other)?;
     let serve_stream = move |stream, admission, placement: Placement| {
         let (server, instance_id) = (server.clone(), instance_id.clone());
         async move {

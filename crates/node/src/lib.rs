@@ -114,6 +114,9 @@ pub const INSTANCE_HEADER: &str = "wildgate-instance";
 pub struct HttpAccess {
     /// The value that `INSTANCE_HEADER` must have, if a request sends it.
     pub instance_id: String,
+    /// Further accepted values. The machines of a restored network keep `instance_id`, so these name the launches that
+    /// its log has been through. Responses have the last one.
+    pub launch_instance_ids: Vec<String>,
     /// The bearer token that writes require; set when the port is not on loopback, or by the user.
     pub write_token: Option<String>,
     /// The token that a gateway requires for the requests that the control API passes on.
@@ -130,6 +133,7 @@ impl Default for HttpAccess {
     fn default() -> Self {
         Self {
             instance_id: String::new(),
+            launch_instance_ids: Vec::new(),
             write_token: None,
             control_token: None,
             allowed_hosts: Vec::new(),

@@ -7,7 +7,7 @@ use wildgate_directory::role::Role;
 use wildgate_scenario::Scenario;
 use wildgate_scenario::fault::{Fault, FaultType};
 use wildgate_scenario::input::{FieldError, check_field};
-use wildgate_types::{Behavior, Peer};
+use wildgate_types::{Behavior, Peer, hash_parts};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Adoption {
@@ -51,9 +51,38 @@ pub struct PersistentFaultState {
     #[serde(default)]
     state_losses: BTreeMap<u16, StateLosses>,
     pub gateway_adoptions: BTreeMap<u16, Adoption>,
+    /// On several machines: a sequence number and the `round_seed` of each recent launch that has resumed this log.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    resumes: BTreeSet<(u64, u64)>,
 }
 
+/// A client that has had no response for more launches gets 421, as after a restore.
+const MAX_RESUME_COUNT: usize = 32;
+
 impl PersistentFaultState {
+    fn add_resumes(&mut self, resumes: impl IntoIterator<Item = (u64, u64)>) {
+        self.resumes.extend(resumes);
+        while self.resumes.len() > MAX_RESUME_COUNT {
+            self.resumes.pop_first();
+        }
+    }
+
+    pub fn record_resume(&mut self, round_seed: u64) {
+        self.add_resumes([(self.resumes.last().map_or(0, |(sequence, _)| sequence + 1), round_seed)]);
+    }
+
+    /// The values for `HttpAccess::launch_instance_ids`, with that of the launch with `round_seed` last.
+    pub fn list_launch_instance_ids(&self, instance_id: &str, round_seed: u64) -> Vec<String> {
+        let mut seeds = Vec::from_iter(self.resumes.iter().map(|(_, seed)| *seed));
+        seeds.sort_by_key(|seed| *seed == round_seed);
+        // The seed itself selects an on-demand round, and so stays private.
+        let format_id = |seed: u64| {
+            let hash = hash_parts(&[b"wildgate/v1/launch_instance", &seed.to_le_bytes()]);
+            format!("{instance_id}.{}", &hash.to_string()[..16])
+        };
+        seeds.into_iter().map(format_id).collect()
+    }
+
     pub fn list_behaviors(&self, identity: Peer) -> Vec<Behavior> {
         let Peer::Validator(index) = identity else { return Vec::new() };
         self.past_behaviors.get(&index.0).into_iter().flatten().copied().collect()
@@ -223,12 +252,13 @@ impl PersistentFaultState {
         merged == *self
     }
 
-    /// Adds the hostility, the losses, the recoveries and the adoptions of `other`.
+    /// Adds the hostility, the losses, the recoveries, the adoptions and the resumes of `other`.
     pub fn merge_facts(&mut self, other: &Self) {
         for (index, behaviors) in &other.past_behaviors {
             self.past_behaviors.entry(*index).or_default().extend(behaviors);
         }
         self.reserved_hostile.extend(&other.reserved_hostile);
+        self.add_resumes(other.resumes.iter().copied());
         for (index, other) in &other.state_losses {
             let losses = self.state_losses.entry(*index).or_default();
             losses.loss_count = losses.loss_count.max(other.loss_count);
@@ -245,4 +275,25 @@ impl PersistentFaultState {
 fn describe_limit(scenario: &Scenario) -> String {
     let (validator_count, limit) = (scenario.get_node_count(Role::Validator), scenario.get_fault_limit());
     format!("{validator_count} validators tolerate at most {limit}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn resumes_are_bounded_and_a_restored_state_lacks_the_later_ones() {
+        let (mut state, mut backup) = (PersistentFaultState::default(), PersistentFaultState::default());
+        for seed in (0..100).rev() {
+            backup.clone_from(&state);
+            state.record_resume(seed);
+        }
+        let ids = state.list_launch_instance_ids("id", 0);
+        assert_eq!(ids.len(), MAX_RESUME_COUNT);
+        assert!(state.has_facts_of(&backup));
+        backup.record_resume(100);
+        let restored_ids = backup.list_launch_instance_ids("id", 100);
+        assert_eq!(ids[..MAX_RESUME_COUNT - 1], restored_ids[..MAX_RESUME_COUNT - 1]);
+        assert!(!restored_ids.contains(&ids[MAX_RESUME_COUNT - 1]));
+    }
 }

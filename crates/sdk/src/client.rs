@@ -87,8 +87,11 @@ impl Client {
     /// As `with_instance_id`, for the network of the latest successful response. It keeps a series of pages in one log.
     #[must_use]
     pub fn with_current_instance(mut self) -> Self {
-        if let Some(instance_id) = self.endpoint.pool.get_named_instance_id() {
-            self.endpoint.instance_id.get_or_insert(instance_id);
+        if let Some(instance_id) = self.endpoint.pool.get_named_instance_id()
+            // On several machines, a response adds its launch to the id of `network.json`.
+            && self.endpoint.instance_id.as_deref().is_none_or(|own_id| instance_id.starts_with(own_id))
+        {
+            self.endpoint.instance_id = Some(instance_id);
         }
         self
     }

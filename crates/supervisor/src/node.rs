@@ -71,6 +71,8 @@ pub(crate) struct Directive {
     pub round_jump_seed: Option<u64>,
     /// Set only for an operator. When this changes, the process is restarted.
     pub share_tenure: ShareTenure,
+    /// For the next start of a gateway or a validator.
+    pub launch_instance_ids: Arc<[String]>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -442,6 +444,10 @@ impl NodeTask {
             is_launch_complete: self.directive.is_launch_complete,
             round_jump_seed: self.directive.round_jump_seed,
             share_tenure,
+            http_access: wildgate_node::HttpAccess {
+                launch_instance_ids: self.directive.launch_instance_ids.to_vec(),
+                ..self.config.http_access.clone()
+            },
             addresses: address_book.clone(),
             keys: NodeKeys { pair_keys: pair_keys.derive_keys(identity), ..self.config.keys.clone() },
             ..self.config.clone()

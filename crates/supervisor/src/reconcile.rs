@@ -297,6 +297,8 @@ impl Supervisor {
                 || settings.copy_id != 0
                 || confirmed_height > Height(0));
         let (plan, mut updates) = (&state.plan, Vec::new());
+        let launch_instance_ids: Arc<[_]> =
+            plan.lasting.list_launch_instance_ids(&self.instance_id, plan.round_seed).into();
         let (confirmation_time, timeout) =
             (state.replica.get_confirmation_time(), compute_silence_timeout(settings));
         for (&identity, node) in &mut state.nodes {
@@ -311,6 +313,8 @@ impl Supervisor {
             if role == Role::Operator {
                 next.should_run &= share_tenure.is_some();
                 next.share_tenure = share_tenure.unwrap_or_default();
+            } else {
+                next.launch_instance_ids = Arc::clone(&launch_instance_ids);
             }
             next.round_jump_seed = (history.needs_round_jump && role == Role::Gateway)
                 .then(|| history.round_jump_seed.unwrap_or(plan.round_seed));

@@ -70,7 +70,7 @@ internal sealed class Endpoint : IDisposable
         // The handler would silently resend a request that has no content, so every request has one.
         var content = new TrackedContent(request.Body ?? []) { Headers = { ContentType = new("application/json") } };
         using var message = new HttpRequestMessage(request.Method, requestUrl + request.Path) { Content = content };
-        foreach (var (name, value) in headers.Concat(request.Headers ?? []).Where(header => header.Value is not null).DistinctBy(header => header.Name))
+        foreach (var (name, value) in (request.Headers ?? []).Concat(headers).Where(header => header.Value is not null).DistinctBy(header => header.Name))
         {
             message.Headers.TryAddWithoutValidation(name, value);
         }

@@ -175,6 +175,9 @@ impl Supervisor {
                 let mut plan =
                     FaultPlan::create_launch(scenario, previous, reported_state, campaign.has_network_run);
                 plan.round_seed = rand::random();
+                if campaign.has_network_run && self.has_other_machines() {
+                    plan.lasting.record_resume(plan.round_seed);
+                }
                 (Some(plan), NetworkClock::new(0))
             }
         };
