@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import time
 
 import pytest
 
@@ -186,6 +187,19 @@ def test_iterator_gets_421_only_if_a_restore_has_undone_its_launch(create_cluste
         pytest.fail(f"the stream has skipped to {next(records)['data']}")
     assert error.value.status == 421
     assert [record["data"] for record in client.read_records()] == [0, 2, 3]
+
+
+def test_each_stop_gives_the_stored_plan_a_later_second(create_cluster):
+    """Otherwise `rsync` skips the files, and the restored machines know the undone launch."""
+    cluster, stop_time_s, times_s = start_with_backups(create_cluster, 2), time.time() + 600, []
+    paths = list(cluster.machines[0].directory.glob("plan-?.bin"))
+    os.utime(cluster.machines[0].directory / "validators", (stop_time_s, stop_time_s))
+    for _ in range(2):
+        cluster.start_machines(cluster.machines)
+        cluster.wait_for_ready()
+        stop_machines(cluster.machines)
+        times_s.append([int(path.stat().st_mtime) for path in paths])
+    assert int(stop_time_s) < min(times_s[0]) <= max(times_s[0]) < min(times_s[1])
 
 
 def start_with_segments(start_cluster):

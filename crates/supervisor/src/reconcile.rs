@@ -464,14 +464,9 @@ impl Supervisor {
         self.phase.send_replace(LifecyclePhase::Stopped);
         if !is_temporary && (has_descriptor || self.state.lock().history.was_ready) {
             let state = &mut *self.state.lock();
-            for path in [Role::Validator, Role::Gateway, Role::Operator]
-                .map(|role| self.environment.data_dir.get_role_dir(role))
-            {
-                if let Err(error) =
-                    self.environment.lock.check_held().and_then(|()| advance_modification_times(&path))
-                {
-                    tracing::warn!("cannot set the modification times in {}: {error:#}", path.display());
-                }
+            let (lock, data_dir) = (self.environment.lock, &self.environment.data_dir);
+            if let Err(error) = lock.check_held().and_then(|()| advance_modification_times(data_dir)) {
+                tracing::warn!("cannot set the modification times: {error:#}");
             }
             result = result
                 .and(self.record_stop(state, has_descriptor))
