@@ -36,9 +36,13 @@ impl SlowDisk {
         (self.fsync_times, self.fsync_end_time) = ([duration, self.fsync_times[0]], end_time);
     }
 
+    pub fn get_fsync_time(&self) -> Duration {
+        self.fsync_times[0].min(self.fsync_times[1])
+    }
+
     /// Returns `false` if the probe is to be answered now, after an fsync.
     pub fn delay_probe(&mut self, context: &Context, producer: ProducerId, probe_id: u64) -> bool {
-        let (now, fsync_time) = (context.now, self.fsync_times[0].min(self.fsync_times[1]));
+        let (now, fsync_time) = (context.now, self.get_fsync_time());
         let (min_time, max_time) = SLOW_FSYNC_TIME_BOUNDS;
         let is_delayed = fsync_time >= context.timing.get_min_block_interval().clamp(min_time, max_time)
             && now < self.fsync_end_time + fsync_time.max(max_time) * LIFETIME_FACTOR

@@ -19,6 +19,10 @@ const MIN_BURST_TIME: Duration = Duration::from_millis(10);
 /// What hostile validators can add to a probe on shared cores, with messages that the rate limits admit.
 const BURST_TIME_PER_VALIDATOR: Duration = Duration::from_micros(1_500);
 const MAX_BURST_TIME: Duration = Duration::from_millis(150);
+/// The fsyncs of a round, one after the other: the leader's, and then the voters'. A probe has only one.
+const ROUND_FSYNC_COUNT: u32 = 2;
+/// A batch waits for the open round, and then needs two.
+const BATCH_ROUND_COUNT: u32 = 3;
 /// A machine that was busy twice will be busy again, so the two longest probe times decay with this half-life.
 const PEAK_HALF_LIFE: Duration = Duration::from_secs(2);
 /// They also decay by this factor with each commit that is on time at the least base timeout, which shows a quiet machine.
@@ -109,6 +113,13 @@ impl BaseTimeout {
         let discounted =
             excess.saturating_sub(self.round_trip).min(self.max_burst_time).saturating_sub(MIN_BURST_TIME);
         self.minimum + (excess - discounted / 2).mul_f64(PROBE_FACTOR)
+    }
+
+    /// The extra time for a batch while the validators' fsyncs take `fsync_time`. Up to `max_burst_time`, the base timeout takes
+    /// their time for a burst, and so covers less than a round. Raising it instead would let leaders stretch the block interval.
+    pub fn compute_fsync_margin(&self, fsync_time: Duration) -> Duration {
+        let excess = (fsync_time * ROUND_FSYNC_COUNT).saturating_sub(self.minimum.mul_f64(FREE_PROBE_FACTOR));
+        excess.min(self.max_burst_time) * BATCH_ROUND_COUNT
     }
 
     pub fn get_value(&self) -> Duration {

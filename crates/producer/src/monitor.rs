@@ -107,6 +107,8 @@ pub(crate) struct LeaderMonitor {
     statuses: Vec<ProbeStatus>,
     /// The other producers' batches, which share the leader's time, as of the latest probe since the last commit.
     foreign_backlog_bytes: usize,
+    /// Added to the deadline of each batch, as of the latest probe; see `BaseTimeout::compute_fsync_margin`.
+    fsync_margin: Duration,
     reach_history: ReachHistory,
     /// The failed views since the chain's last commit that this producer has not timed, since it skipped them or had no batch.
     /// `None` before the first commit of one of its batches.
@@ -136,6 +138,7 @@ impl LeaderMonitor {
             max_reception_time: Duration::ZERO,
             certified_rank: Rank::default(),
             foreign_backlog_bytes: 0,
+            fsync_margin: Duration::ZERO,
             statuses: vec![ProbeStatus::default(); committee.get_validator_count()],
             reach_history: ReachHistory::default(),
             missed_view_count: None,
@@ -412,7 +415,7 @@ impl LeaderMonitor {
             self.view_state.as_ref().map_or(Duration::ZERO, |view_state| view_state.congestion_margin);
         let batch = self.transfer.postpone_batch(batch);
         PendingBatch {
-            start_time: batch.start_time + self.spacing + congestion_margin,
+            start_time: batch.start_time + self.spacing + congestion_margin + self.fsync_margin,
             backlog_bytes: batch.backlog_bytes + self.foreign_backlog_bytes,
         }
     }
@@ -439,6 +442,12 @@ impl LeaderMonitor {
         self.committee.find_proven_value(self.statuses.iter().map(get_value)).unwrap_or_default()
     }
 
+    /// Any `f` false or outdated reports leave it between two true ones, and no single slow validator raises it.
+    fn find_median_fsync_time(&self) -> Duration {
+        let mut times_us = Vec::from_iter(self.statuses.iter().map(|status| status.fsync_time_us));
+        Duration::from_micros((*times_us.select_nth_unstable(self.statuses.len() / 2).1).into())
+    }
+
     pub fn record_probe_reply(&mut self, now: Duration, sender: ValidatorIndex, probe_id: u64) {
         let send_time = Duration::from_nanos(probe_id);
         self.base_timeout.record_reply(now.saturating_sub(send_time));
@@ -448,6 +457,7 @@ impl LeaderMonitor {
         };
         let fault_limit = self.committee.get_fault_limit();
         self.foreign_backlog_bytes = self.find_proven_value(|status| status.foreign_backlog_bytes) as usize;
+        self.fsync_margin = self.base_timeout.compute_fsync_margin(self.find_median_fsync_time());
         let interval_ms = self.find_proven_value(|status| status.transfer_interval_ms);
         self.base_timeout.set_transfer_interval(Duration::from_millis(interval_ms.into()));
         let idle_timeout = self.compute_probe_interval() + UPLOAD_IDLE_TIMEOUT;
@@ -700,10 +710,10 @@ impl LeaderMonitor {
         let (late_time, final_time) = match *failure_time {
             Some(time) => (time, time),
             None => (
-                // Only probes show whether the leader's transfer goes on.
+                // Only probes show whether the leader's transfer goes on, and whether fsyncs are still slow.
                 deadline
                     .compute_late_time(oldest?, self.base_timeout.get_minimum())
-                    .saturating_sub(self.transfer.get_timeout())
+                    .saturating_sub(self.transfer.get_timeout() + self.fsync_margin)
                     + delay,
                 deadline.compute_deadline(oldest?, base_timeout) + delay
                     - self.compute_probe_lead(deadline.compute_round_timeout(base_timeout)),

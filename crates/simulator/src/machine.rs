@@ -39,8 +39,8 @@ pub(crate) type ThreadIndex = usize;
 
 pub(crate) enum Step<ThreadEffect> {
     Compute(Duration),
-    /// Blocks the thread until the disk has completed an fsync.
-    Sync,
+    /// Blocks the thread until the disk has completed an fsync, and then for this further time.
+    Sync(Duration),
     Apply(ThreadEffect),
 }
 
@@ -216,7 +216,7 @@ impl<ThreadEffect> Machine<ThreadEffect> {
             None => Action::Finish,
             Some(Step::Apply(effect)) => Action::Apply(effect),
             Some(Step::Compute(cost)) => self.start_computation(index, now, cost),
-            Some(Step::Sync) => self.start_sync(index, now),
+            Some(Step::Sync(delay)) => self.start_sync(index, now, delay),
         }
     }
 
@@ -245,13 +245,13 @@ impl<ThreadEffect> Machine<ThreadEffect> {
         Action::ResumeAt(now + duration)
     }
 
-    fn start_sync(&mut self, index: ThreadIndex, now: Duration) -> Action<ThreadEffect> {
+    fn start_sync(&mut self, index: ThreadIndex, now: Duration, delay: Duration) -> Action<ThreadEffect> {
         let service_time = self.config.disk_operations_per_s.map_or(Duration::ZERO, |rate| {
             Duration::from_secs_f64(DISK_OPERATIONS_PER_SYNC / f64::from(rate.get()))
         });
         self.disk_idle_time = self.disk_idle_time.max(now) + service_time;
         self.threads[index].state = ThreadState::Syncing;
         self.idle_core_count += 1;
-        Action::ResumeAt(self.disk_idle_time.max(now + SYNC_LATENCY))
+        Action::ResumeAt(self.disk_idle_time.max(now + SYNC_LATENCY) + delay)
     }
 }

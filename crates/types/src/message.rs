@@ -267,6 +267,8 @@ pub struct ProbeStatus {
     pub transfer_interval_ms: u32,
     /// The sum of the other connected producers' latest `BacklogNotice`s.
     pub foreign_backlog_bytes: u32,
+    /// The shorter of the sender's latest two fsyncs.
+    pub fsync_time_us: u32,
 }
 
 /// A validator's report to a producer.

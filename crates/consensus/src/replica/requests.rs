@@ -37,6 +37,7 @@ impl Replica {
             proposal_delay_ms: proposal_delay.as_millis().try_into().unwrap_or(u32::MAX),
             transfer_interval_ms: context.timing.get_transfer_interval().as_millis() as u32,
             foreign_backlog_bytes: self.publisher.sum_foreign_backlogs(producer),
+            fsync_time_us: self.slow_disk.get_fsync_time().as_micros().try_into().unwrap_or(u32::MAX),
         };
         let signature = self.pacemaker.sign_timeout(context, &mut self.certificates, effects);
         let may_end_view = self.pacemaker.may_end_view(context, producer);

@@ -15,7 +15,7 @@ mod validators;
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -134,6 +134,7 @@ pub struct Cluster {
     /// By endpoint; used only with a machine.
     inboxes: Vec<Inbox>,
     local_delays: Vec<LocalDelay>,
+    fsync_delays: Option<RangeInclusive<Duration>>,
     receipts: Vec<RequestTimes>,
     /// Of the requests that met a full queue.
     refused_send_times: Vec<Duration>,
@@ -198,6 +199,7 @@ impl Cluster {
             producers: (0..config.producer_count).map(|_| ProducerProcess::default()).collect(),
             operators: Vec::new(),
             request_interval: Some(config.tuning.block_interval),
+            fsync_delays: None,
             last_endpoint: 0,
             removed_height: Height(0),
             checkers: Checkers::default(),

@@ -5,10 +5,11 @@
 //! each validator's thread for beacon entries.
 
 use std::collections::VecDeque;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 use std::time::Duration;
 
+use rand::Rng;
 use wildgate_beacon::HintedEntries;
 use wildgate_consensus::{Envelope, Input};
 use wildgate_producer::SealedWrites;
@@ -164,11 +165,17 @@ impl Cluster {
         result
     }
 
+    /// Lengthens each further fsync by a random time in `range`, as other programs on the disk do. Requires a machine.
+    pub fn set_fsync_delays(&mut self, range: Option<RangeInclusive<Duration>>) {
+        self.fsync_delays = range;
+    }
+
     pub(super) fn charge_sync(&mut self, endpoint: ProcessIndex) {
         if self.machine.is_some() {
             self.push_effect(endpoint, ThreadEffect::StartSyncTimer);
             self.charge_operation(endpoint, Operation::Sync, 1);
-            self.push_step(endpoint, Step::Sync);
+            let delay = self.fsync_delays.clone().map(|range| self.generator.random_range(range));
+            self.push_step(endpoint, Step::Sync(delay.unwrap_or_default()));
             self.push_effect(endpoint, ThreadEffect::StopSyncTimer);
         }
     }
@@ -234,7 +241,13 @@ impl Cluster {
             }
             ThreadEffect::StartSyncTimer => self.inboxes[thread].sync_start_time = now,
             ThreadEffect::StopSyncTimer => {
-                self.report_delay(thread, LocalDelay::Sync(now - self.inboxes[thread].sync_start_time));
+                let duration = now - self.inboxes[thread].sync_start_time;
+                self.report_delay(thread, LocalDelay::Sync(duration));
+                if let Some(participant) =
+                    self.validators.get_mut(thread).and_then(|it| it.participant.as_mut())
+                {
+                    participant.record_fsync(now, duration);
+                }
             }
         }
     }

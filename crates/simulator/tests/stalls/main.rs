@@ -25,6 +25,7 @@ mod restarted_producers;
 mod restarted_validators;
 mod restored_backoff;
 mod round_trips;
+mod slow_disks;
 mod slow_networks;
 mod stale_replies;
 #[path = "../simulation/support.rs"]

@@ -691,6 +691,29 @@ fn foreign_backlog_extends_the_deadline_only_if_more_than_f_validators_report_it
     assert_eq!(attempts, [1, 0]);
 }
 
+/// The time until the leader is deposed for a batch, if the replies to its probe state `fsync_times_ms`.
+fn measure_deadline_after_fsyncs(fsync_times_ms: [u32; 3]) -> Duration {
+    let mut fixture = Fixture::start_active();
+    let start_time = fixture.now.elapsed;
+    fixture.send_requests(&[1]);
+    fixture.now.elapsed += 3 * INTERVAL;
+    let Probe { probe_id, view, .. } = fixture.poll_probe();
+    for (sender, time_ms) in (0..).zip(fsync_times_ms) {
+        let status = ProbeStatus { fsync_time_us: time_ms * 1_000, ..ProbeStatus::default() };
+        fixture.deliver_probe_status(sender, view, probe_id, status);
+    }
+    fixture.wait_for_next_view(0, PROMPT_REPLY);
+    fixture.now.elapsed - start_time
+}
+
+/// With 4 validators, the margin is at most 18 ms.
+#[test]
+fn slow_fsyncs_extend_the_deadline_by_a_bounded_margin_unless_only_f_validators_report_them() {
+    let margins = [[20, 20, 20], [0, 0, 60_000], [22, 22, 60_000], [60_000; 3]]
+        .map(|times_ms| (measure_deadline_after_fsyncs(times_ms) - COMMIT_DEADLINE).as_millis());
+    assert_eq!(margins, [0, 0, 12, 18]);
+}
+
 #[test]
 fn probe_time_that_a_burst_of_messages_explains_counts_half() {
     let measure_ms = |(validator_count, round_trip_ms, probe_ms)| {
