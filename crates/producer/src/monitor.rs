@@ -69,6 +69,8 @@ struct ViewState {
     /// Added to each deadline; see `Congestion`.
     congestion_margin: Duration,
     timeouts: ShareCollector,
+    /// Of `timeouts`, until it is applied.
+    timeout_certificate: Option<Verified<TimeoutCertificate>>,
     /// The validators that have timed out by themselves.
     timed_out: BTreeSet<ValidatorIndex>,
     /// When those came to include an honest one.
@@ -335,6 +337,7 @@ impl LeaderMonitor {
             deadline,
             congestion_margin,
             timeouts,
+            timeout_certificate: None,
             timed_out: BTreeSet::new(),
             honest_timeout_time: None,
             has_probe: false,
@@ -556,7 +559,12 @@ impl LeaderMonitor {
             if light_client.end_outgoing_view() {
                 return None;
             }
-            if let Some(certificate) = self.form_certificate(now) {
+            // A search can take longer than the successor's first deadline, which must not count from this `now`.
+            if self.aggregate_timeouts(now) {
+                self.next_deadline = Some(now);
+                return None;
+            }
+            if let Some(certificate) = self.view_state.as_mut()?.timeout_certificate.take() {
                 light_client.apply_timeout_certificate(certificate);
                 return Some(Message::SyncInfo(light_client.get_sync_info().clone()));
             }
@@ -637,15 +645,19 @@ impl LeaderMonitor {
         self.base_timeout.expire_proposal_delays(self.committee.get_validator_count());
     }
 
-    fn form_certificate(&mut self, now: Duration) -> Option<Verified<TimeoutCertificate>> {
-        let ViewState { view, timeouts, .. } = self.view_state.as_mut()?;
-        let aggregate = timeouts.build_aggregate_with_reserve(
-            &self.committee,
-            now,
-            self.base_timeout.get_measured_value(),
-        );
-        self.suspects.extend(timeouts.take_invalid_signers());
-        Some(Verified::assume_verified(TimeoutCertificate { view: *view, aggregate: aggregate? }))
+    /// Sets the view's `timeout_certificate` if its shares suffice. Returns whether that took a search for invalid ones.
+    fn aggregate_timeouts(&mut self, now: Duration) -> bool {
+        let Some(ViewState { view, timeouts, timeout_certificate: certificate @ None, .. }) =
+            &mut self.view_state
+        else {
+            return false;
+        };
+        *certificate = timeouts
+            .build_aggregate_with_reserve(&self.committee, now, self.base_timeout.get_measured_value())
+            .map(|aggregate| Verified::assume_verified(TimeoutCertificate { view: *view, aggregate }));
+        let invalid_signers = timeouts.take_invalid_signers();
+        self.suspects.extend(&invalid_signers);
+        !invalid_signers.is_empty()
     }
 
     /// `None` unless others keep ending views early. A view of this duration commits `oldest`, or counts as failed here and

@@ -131,6 +131,28 @@ fn leader_has_two_intervals_a_round_and_its_slack_and_a_new_leader_less() {
     assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), FIRST_DEADLINE);
 }
 
+/// With 33 invalid timeouts, the search takes longer than a view's first deadline.
+#[test]
+fn search_for_invalid_timeouts_takes_no_time_from_the_next_leader() {
+    let mut fixture = Fixture::start_active();
+    fixture.send_requests(&[1]);
+    fixture.now.elapsed += 4 * INTERVAL;
+    fixture.producer.handle_timer(fixture.now);
+    let Probe { probe_id, view, .. } = fixture.poll_probe();
+    let signature = Some(fixture.sign_timeout(0, view));
+    let reply = Message::ProbeReply { probe_id, view, signature, status: ProbeStatus::default() };
+    fixture.producer.handle_message(fixture.now, ValidatorIndex(3).into(), reply);
+    (0..3).for_each(|sender| fixture.deliver_probe_reply(sender, view, probe_id));
+    fixture.poll_output();
+    let next_time = fixture.producer.get_next_deadline();
+    let search_start_time = fixture.now.elapsed;
+    // The clock advances during that call, and its messages leave afterward.
+    fixture.now.elapsed += INTERVAL;
+    fixture.poll_output();
+    assert_eq!((fixture.get_attempt(), fixture.wait_for_next_view(3, PROMPT_REPLY)), (1, FIRST_DEADLINE));
+    assert_eq!(next_time, search_start_time);
+}
+
 #[test]
 fn late_commit_of_a_deposed_leader_gives_its_successor_one_base_timeout_and_no_slack() {
     let mut fixture = Fixture::start_active();
