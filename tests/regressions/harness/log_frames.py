@@ -6,7 +6,7 @@ import struct
 FILE_HEADER_BYTES, FRAME_HEADER_BYTES = 52, 14
 BLOCK_KIND, DATA_KIND, VOTING_STATE_KIND, COMMIT_KIND = 1, 2, 3, 4
 FIRST_POSITION_OFFSET = FRAME_HEADER_BYTES + 26
-RANK_BYTES, VOTE_DATA_BYTES, SIGNATURE_BYTES = 16, 100, 48
+DIGEST_BYTES, RANK_BYTES, VOTE_DATA_BYTES, SIGNATURE_BYTES = 32, 16, 100, 48
 
 
 def list_frame_offsets(content):
@@ -60,3 +60,16 @@ def find_timeout_epoch(content):
             if content[offset]:
                 epochs += struct.unpack_from("<Q", content, offset + 1)
     return max(epochs)
+
+
+def find_committed_height(content: bytes) -> int:
+    """The highest height with a commit, or 0. A commit without a certificate has that of the latest block."""
+    child_height, parent_certificate_offset = 1, 0
+    for start, end in itertools.pairwise(list_frame_offsets(content)):
+        if content[start] == BLOCK_KIND:
+            parent_certificate_offset = start + FIRST_POSITION_OFFSET + 8
+        elif content[start] == COMMIT_KIND and end <= len(content):
+            body_offset = start + FRAME_HEADER_BYTES
+            offset = body_offset + 1 if content[body_offset] else parent_certificate_offset
+            (child_height,) = struct.unpack_from("<Q", content, offset + DIGEST_BYTES)
+    return child_height - 1
