@@ -20,7 +20,7 @@ Those were records that need no fsync, such as a learner's commit. The next vote
 ## What was kept
 
 1. **A follower passes each fsync to the kernel with `io_submit`,** as does sealing. A vote into zeros is one write with `RWF_DSYNC`. There is no condition, since a few threads outside it would slow every group. The delegation is deleted.
-2. **A record without an fsync waits for the next vote's write,** for at most 500 ms.
+2. **A record without an fsync waits for the next vote's write,** for at most 500 ms. `tests/regressions/test_delayed_writes.py` requires the write without a vote.
 3. **A probe is answered from a timer once fsyncs take the configured block interval,** at least 25 ms, instead of 100 ms. Probes had a quarter of the fsyncs.
 
 | Series | Build | Host wait (s) | Blocks/s | Median p50; p99 (ms) | Turns |
@@ -81,4 +81,4 @@ The costs: 100 validators take up to 10 MiB more, and a follower's exit waits fo
 - **The disk.** It reaches 18,000 fsyncs and 480 MB a second, with 85% of the cores busy. That is 5.4 blocks a second, and a receipt takes over three blocks. A vote spent 86 ms on the disk and 15 ms waiting for a core, at 3.7 blocks a second.
 - **The first 4 s** have a p99 of 1.2 to 2 s, while the later networks still launch and the generators open their connections.
 - **Fresh memory of a virtual machine.** In five of six series with results, a machine's first run had a median p99 of 6 to 12 s, with or without these changes. `clear_page_erms` had 17% of its samples, and under 1% in a later run. Each waiting request needs a connection, so a backlog touches more memory.
-- **Honest leaders are deposed** in over a quarter of the turns, against a seventh before. The cause was not isolated; it was as frequent without change 3.
+- **Honest leaders were deposed** in over a quarter of the turns, against a seventh before, until [batches got a margin for slow fsyncs](bugs/slow-disk-deposes-honest-leaders.md).

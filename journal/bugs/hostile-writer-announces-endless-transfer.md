@@ -9,5 +9,7 @@
 - **Open.** The interval still grows, by the attack's duration divided by `epoch_length`. A writer that has sent one notice long ago starts at that size.
 - **Why no constant limit works.** An epoch has a fixed count of blocks, and its end aborts an upload. So with at most `G` between blocks, an upload that takes longer than `G * epoch_length` never ends, and a slow upload
   looks like an endless one for as long as it runs. Pacing only the blocks without another writer's batch has the same effect, with `G` chosen by that writer.
+- **Failed attempt.** With a constant limit of 60 s, the expected failure below passed, and so did the simulator's tests of notices, none of which has a longer upload. It was not kept: by the argument above
+  it refuses an honest upload for good, to bound an attack that takes a writer's key. Blocks would also still be spaced.
 - **Direction.** Let an upload outlast its view: the former leader would forward the batch, as [other validators do](../routes-around-one-link.md). The notice could then go. The producer's deadline would need a redesign, which was not attempted.
 - **Tests.** `writer_that_announces_an_endless_transfer_does_not_stop_commits`. `writer_that_announces_an_endless_transfer_for_hours_does_not_slow_commits_further` is expected to fail.

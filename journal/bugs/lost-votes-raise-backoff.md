@@ -57,3 +57,12 @@ so a later proposal's time since the view's start would state a delay in every h
 `backoff_grows_with_the_root_of_the_time_that_views_fail` again required the bug. Its first replacement lost every proposal after a view's first, and fitted a new range to the result. A trace by a model tester showed
 that only two of five turns then get a certificate and add a step, probably because the others need a replacement of their first proposal. The test now loses only the proposals on a certificate of their own view.
 Each turn lasts `T` and adds 10 ms, so `T` is 0.141 to 0.154 times the root of the outage, and the earlier range holds again.
+
+## A third attempt, for lost second proposals
+
+A prototype had two changes. A later proposal that arrives after its view counted like a late refusal. A turn with a certificate was also bounded if its leader reported a proposal above that certificate.
+
+The expected failure then passed, as did the other 23 tests of lost votes and partitions. With later proposals 2 s late, a receipt took 169 to 171 s instead of over 500 s.
+
+It was not kept. Turns would grow only if a late proposal reaches the replica, and a deposed leader discards the large ones that it has queued. A slow link to one needed voter, or a late relay, could then stop commits
+for good, and neither was tested. It also needs a replacement for `backoff_grows_with_the_root_of_the_time_that_views_fail`. The bug takes a long loss of only second proposals, which no fault of Wildgate causes.

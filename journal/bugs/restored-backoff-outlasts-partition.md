@@ -22,5 +22,6 @@ The tester tried three conditions on the restoration itself.
 If the outage ends within the producer's first four turns, the faulty leader's turn looks like one with a delayed needed voter, and gets the restored value.
 In the simulator that window is under 0.2 s if more than `f` validators report a missing proposal. If at most `f` do and another has crashed, each of those turns can take 1.5 times the delay, since the silent validator may be the delayed one.
 Without any restoration neither case shows, but a restarting gateway then stops commits beside a delayed voter for good, which is worse.
-A review proposed to restore only after a turn that this producer has timed with a quorum. By analysis, that moves the long turn to the second faulty leader, since the first one's turn meets the condition. It was not built.
+A review proposed to restore only after a turn that this producer has timed with a quorum. A prototype passed the expected failure below and the tests of restarting and idle producers, but only moved the long turn:
+a faulty leader's turn meets the condition for the next one. The test failed again if the outage ended 30 ms after the takeover instead of 100 ms, or with a third leader that gets no votes. It was not kept.
 `producer_that_takes_over_at_the_end_of_a_partition_restores_no_vote_backoff` is expected to fail.
