@@ -31,7 +31,7 @@ use crate::connection::{
     ConnectionAdmission, ConnectionEnd, IDLE_TIMEOUT, MAX_CONNECTION_BUFFER_BYTES, check_reset,
 };
 use crate::disconnect::{DisconnectDetector, HALF_CLOSE_CHECK_INTERVAL, ResponseStage};
-use crate::plain_request::{encode_response, is_keep_alive};
+use crate::plain_request::encode_response;
 use crate::stall::StallDetector;
 use crate::truncation::apply_truncation;
 
@@ -84,19 +84,23 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
     let (progress, is_accepted) = (SharedProgress::default(), admission == ConnectionAdmission::Accepted);
     let (budget, input) = (Mutex::new(budget), Mutex::new(input));
     let service = service_fn(|request: Request<Incoming>| {
+        let is_http_11 = request.version() == Version::HTTP_11;
         *progress.lock() = ExchangeProgress {
             has_request: true,
             is_persistent: is_accepted
-                && request.version() == Version::HTTP_11
-                && is_persistent(request.headers()),
+                && (is_http_11 || has_connection_option(request.headers(), b"keep-alive"))
+                && !has_connection_option(request.headers(), b"close"),
             is_request_read: request.body().is_end_stream(),
             ..ExchangeProgress::default()
         };
         let request = request.map(|body| Body::new(RequestBody { body, progress: progress.clone() }));
-        answer(request).map(|response| {
+        let (input, progress, budget) = (&input, &progress, &budget);
+        answer(request).map(move |response| {
             input.lock().times.end_request();
             progress.lock().has_response = true;
-            progress.lock().is_persistent &= is_persistent(response.headers());
+            // In HTTP/1.0, only the end of the connection ends a body without a length.
+            progress.lock().is_persistent &= !has_connection_option(response.headers(), b"close")
+                && (is_http_11 || response.body().size_hint().exact().is_some());
             let stream_budget = response.extensions().get().map(|StreamBudget(budget)| budget);
             progress.lock().is_stream = stream_budget.is_some();
             if let Some(response_budget) = stream_budget.or(response.extensions().get()) {
@@ -292,8 +296,10 @@ fn describe_parse_error(error: &hyper::Error) -> Response {
     ([(header::CONNECTION, "close")], problem).into_response()
 }
 
-fn is_persistent(headers: &HeaderMap) -> bool {
-    headers.get_all(header::CONNECTION).iter().all(|value| is_keep_alive(value.as_bytes()))
+fn has_connection_option(headers: &HeaderMap, option: &[u8]) -> bool {
+    let values = headers.get_all(header::CONNECTION).iter();
+    let mut options = values.flat_map(|value| value.as_bytes().split(|byte| *byte == b','));
+    options.any(|other| other.trim_ascii().eq_ignore_ascii_case(option))
 }
 
 impl ExchangeProgress {

@@ -88,3 +88,24 @@ fn age_excludes_an_empty_line_after_the_previous_request() {
         );
     }
 }
+
+#[test]
+fn age_excludes_the_idle_time_of_each_form_of_persistent_connection() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let _runtime = start_server(listener);
+    for head in [
+        "HTTP/1.1\r\nConnection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\nHTTP2-Settings: AAEAAEAAAAIAAAAB",
+        "HTTP/1.1\r\nConnection: keep-alive, TE\r\nTE: trailers",
+        "HTTP/1.0\r\nConnection: Keep-Alive",
+    ] {
+        let request = format!("POST / {head}\r\nHost: localhost\r\nContent-Length: 2\r\n\r\nab");
+        let mut stream = TcpStream::connect(address).unwrap();
+        stream.write_all(request.as_bytes()).unwrap();
+        read_age_ms(&mut stream);
+        let start_time = std::time::Instant::now();
+        std::thread::sleep(4 * DELAY);
+        stream.write_all(request.as_bytes()).unwrap();
+        assert!(read_age_ms(&mut stream) + MIN_AGE_MS < start_time.elapsed().as_millis(), "head={head}");
+    }
+}
