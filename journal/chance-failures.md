@@ -101,3 +101,4 @@ One pass also logged the operands of each passed comparison, and each wait that 
 |---|---|---|
 | A launch on a full disk passed | The test [did not reach its subject](bugs/failed-launch-prevents-move.md#the-test-of-the-upgrade-did-not-reach-its-subject). | It requires the upgrade's own error. |
 | The floor of `retain` moved after a gateway's fault, once | The size moved it, at 30.6 of 30 MiB. The set-up's writes had outrun the audit, which has the lowest priority, and a crashed gateway then fetched its 6 MiB. | The set-up keeps its padding until the floor is stable. |
+| An event came 5.6 s after its receipt on a busy core, where 5 s are allowed, once | Processes of other runs were on the test's core, beside its own two busy loops. Other jobs of its group can be too. | The job has its group to itself. |
