@@ -222,9 +222,12 @@ async fn read_problem(response: Response) -> Result<Problem, Error> {
     };
     let problem: Problem = serde_json::from_slice(&body).unwrap_or_else(|_| {
         let detail = location.unwrap_or_else(|| String::from_utf8_lossy(&body).into());
-        if status == StatusCode::SERVICE_UNAVAILABLE {
-            // Only the gateway's own 503 proves that it has not admitted a write.
-            return Problem::new(StatusCode::BAD_GATEWAY, format!("a proxy answered 503 {detail}"));
+        if matches!(status, StatusCode::INTERNAL_SERVER_ERROR | StatusCode::SERVICE_UNAVAILABLE) {
+            // Only the gateway's own 503 proves that it has not admitted a write. A proxy's 500 is a lost connection.
+            return Problem::new(
+                StatusCode::BAD_GATEWAY,
+                format!("a proxy answered {} {detail}", status.as_u16()),
+            );
         }
         Problem::new(status, detail)
     });

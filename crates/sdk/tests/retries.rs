@@ -235,6 +235,8 @@ async fn a_stream_with_crlf_resumes_after_a_partial_event() {
     assert!(requests.await.unwrap()[1].starts_with("GET /v1/records/stream?from=1 "));
 }
 
+const INTERNAL_ERROR: &str =
+    "500 Error\r\n\r\n{\"title\": \"Error\", \"status\": 500, \"detail\": \"failed\"}";
 const UNAUTHORIZED: &str = "401 Unauthorized\r\n\r\n";
 
 #[tokio::test]
@@ -274,7 +276,7 @@ async fn the_callback_gets_each_selected_round() {
 async fn batches_report_their_saved_records_and_are_repeated_with_one_key() {
     let records = vec![Record::new("bet", &"x".repeat(3 << 20)).unwrap(); 2];
     let refusal = "400 Bad\r\n\r\n{\"title\": \"\", \"status\": 400, \"detail\": \"records[0]: invalid\"}";
-    let (client, requests) = serve_responses(&[RECEIPT, "500 Error\r\n\r\n", RECEIPT, refusal]).await;
+    let (client, requests) = serve_responses(&[RECEIPT, INTERNAL_ERROR, RECEIPT, refusal]).await;
     let error = client.submit_in_batches(records.clone()).await.unwrap_err();
     let key = &error.get_unresolved_write().unwrap().idempotency_key;
     let error = client.submit_in_batches_with_key(key, records).await.unwrap_err();
@@ -337,7 +339,7 @@ async fn a_truncated_422_is_an_unknown_outcome() {
 
 #[tokio::test]
 async fn a_concurrent_refusal_keeps_the_other_call_unresolved() {
-    let (client, _) = serve_responses(&[UNAUTHORIZED, "500 Error\r\n\r\n"]).await;
+    let (client, _) = serve_responses(&[UNAUTHORIZED, INTERNAL_ERROR]).await;
     let submit_bet = async || client.submit_records_with_key("bet", &[create_bet()]).await.unwrap_err();
     let errors = <[Error; 2]>::from(tokio::join!(submit_bet(), submit_bet()));
     assert!(errors.iter().any(|error| error.get_unresolved_write().is_some()), "{errors:?}");

@@ -123,10 +123,10 @@ internal sealed class Endpoint : IDisposable
             // Only the body of a 422 tells whether the key's write is saved.
             var body = await ReadBodyAsync(response, response.StatusCode == HttpStatusCode.UnprocessableEntity, cancellationToken).ConfigureAwait(false);
             var (status, problem) = ((int)response.StatusCode, Json.ParseOrDefault<Problem>(body));
-            if (status == 503 && problem is not { Title: not null, Status: 503 })
+            if (status is 500 or 503 && (problem?.Title is null || problem.Status != status))
             {
-                // Only the gateway's own 503 proves that it has not admitted a write.
-                (status, problem) = (502, new($"a proxy answered 503 {problem?.Detail ?? response.ReasonPhrase}"));
+                // Only the gateway's own 503 proves that it has not admitted a write. A proxy's 500 is a lost connection.
+                (status, problem) = (502, new($"a proxy answered {status} {problem?.Detail ?? response.ReasonPhrase}"));
             }
             problem ??= new($"{response.ReasonPhrase} {response.Headers.Location}".Trim());
             var retryAfter = response.Headers.RetryAfter;

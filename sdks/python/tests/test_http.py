@@ -134,6 +134,7 @@ def test_draw_with_only_refused_attempts_is_not_an_unknown_result() -> None:
 
 
 KEY_REUSED = '422 Unprocessable Entity\r\n\r\n{"detail": "", "code": "idempotency_key_reused", "receipt": %s}'
+INTERNAL_ERROR = '500 Error\r\n\r\n{"title": "Error", "status": 500, "detail": "failed"}'
 UNAUTHORIZED = "401 Unauthorized\r\n\r\n"
 # Each fills a request of `submit_in_batches`.
 LARGE_BET: Record = {"kind": "bet", "data": "x" * (3 << 20)}
@@ -176,7 +177,7 @@ def test_partial_write_has_the_saved_count_and_the_index_in_the_whole_input() ->
 
 
 def test_batches_are_repeated_with_the_key_of_their_unknown_outcome() -> None:
-    with serve_responses(RECEIPT, "500 Error\r\n\r\n", UNAUTHORIZED, RECEIPT, RECEIPT) as (client, requests):
+    with serve_responses(RECEIPT, INTERNAL_ERROR, UNAUTHORIZED, RECEIPT, RECEIPT) as (client, requests):
         with pytest.raises(UnknownOutcomeError) as raised:
             client.submit_in_batches([LARGE_BET] * 2)
         assert len(raised.value.receipts) == 1
@@ -194,7 +195,7 @@ def test_partial_write_error_omits_unresolved_request(record_count: int) -> None
         yield from [LARGE_BET] * record_count
         raise OSError("the source failed")
 
-    with serve_responses(RECEIPT, "500 Error\r\n\r\n", *[RECEIPT] * (record_count // 2)) as (client, _):
+    with serve_responses(RECEIPT, INTERNAL_ERROR, *[RECEIPT] * (record_count // 2)) as (client, _):
         for records in [LARGE_BET] * 2, generate_records():
             with pytest.raises(UnknownOutcomeError):
                 client.submit_in_batches(records, idempotency_key="import")

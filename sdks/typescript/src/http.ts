@@ -68,10 +68,10 @@ async function readProblem(response: IncomingMessage): Promise<ApiError> {
   }
   const detail = problem?.detail ?? [statusMessage, headers.location].join(" ").trim();
   const isFromGateway = problem?.status === statusCode && "title" in problem && "detail" in problem;
-  // Only the gateway's own 503 proves that it has not admitted a write.
+  // Only the gateway's own 503 proves that it has not admitted a write. A proxy's 500 is a lost connection.
   const error =
-    statusCode === 503 && !isFromGateway
-      ? new ApiError(502, `a proxy answered 503 ${detail}`)
+    (statusCode === 500 || statusCode === 503) && !isFromGateway
+      ? new ApiError(502, `a proxy answered ${String(statusCode)} ${detail}`)
       : new ApiError(statusCode, detail, problem?.code, problem?.receipt);
   error.firstPosition = problem?.first_position;
   const retryAfter = headers["retry-after"] ?? "";

@@ -129,6 +129,7 @@ test("invalid arguments are refused at once", async (context) => {
   assert.deepEqual(requests, []);
 });
 
+const INTERNAL_ERROR = '500 Error\r\n\r\n{"title": "Error", "status": 500, "detail": "failed"}';
 const UNAUTHORIZED = "401 Unauthorized\r\n\r\n";
 const COIN = { type: "shuffle", size: 2, count: 1 } as const;
 /** Each fills a request of `submitInBatches`. */
@@ -216,7 +217,7 @@ test("a partial write has the saved count and the index in the whole input", asy
 test("batches are repeated with the key of their unknown outcome", async (context) => {
   const { client, requests } = await serveResponses(context, [
     RECEIPT,
-    "500 Error\r\n\r\n",
+    INTERNAL_ERROR,
     UNAUTHORIZED,
     RECEIPT,
     RECEIPT,
@@ -236,7 +237,7 @@ for (const recordCount of [0, 2]) {
       yield* LARGE_BETS.slice(0, recordCount);
       throw new Error("the source failed");
     }
-    const { client } = await serveResponses(context, [RECEIPT, "500 Error\r\n\r\n", RECEIPT]);
+    const { client } = await serveResponses(context, [RECEIPT, INTERNAL_ERROR, RECEIPT]);
     for (const records of [LARGE_BETS, generateRecords()])
       await assert.rejects(
         client.submitInBatches(records, { idempotencyKey: "import" }),

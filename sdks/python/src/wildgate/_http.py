@@ -51,9 +51,9 @@ def read_problem(response: urllib3.BaseHTTPResponse) -> ApiError:
         error = ApiError(response.status, problem["detail"], problem.get("code"), problem.get("receipt"))
         error.first_position = problem.get("first_position")
         is_from_gateway = "title" in problem and problem["status"] == response.status
-    if response.status == HTTPStatus.SERVICE_UNAVAILABLE and not is_from_gateway:
-        # Only the gateway's own 503 proves that it has not admitted a write.
-        error = ApiError(HTTPStatus.BAD_GATEWAY.value, f"a proxy answered 503 {error.detail}")
+    if response.status in (HTTPStatus.INTERNAL_SERVER_ERROR, HTTPStatus.SERVICE_UNAVAILABLE) and not is_from_gateway:
+        # Only the gateway's own 503 proves that it has not admitted a write. A proxy's 500 is a lost connection.
+        error = ApiError(HTTPStatus.BAD_GATEWAY.value, f"a proxy answered {response.status} {error.detail}")
     with suppress(urllib3.exceptions.InvalidHeader):
         error.retry_after_s = urllib3.Retry().get_retry_after(response) or 0
     return error
