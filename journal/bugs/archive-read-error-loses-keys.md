@@ -8,7 +8,8 @@ A gateway that started without one of the two copies' directories used neither, 
 **Cause.** The indexer got `None` for both an error and a loss, and went on. The start only warned if a directory could not be opened.
 
 **Fix.** A read error fails the index's update, which is repeated. An absent directory is an empty copy, and any other error fails the gateway's start.
-A record whose copies are all absent or damaged still loses its key in a rebuild: the alternative refuses every keyed write, and without writes the size never removes that record.
+A record whose copies are all absent or damaged still loses its receipt in a rebuild: the alternative refuses every keyed write, and without writes the size never removes that record.
+Its key [is in `HEIGHT.keys`](archived-key-is-forgotten.md), unless the damage preceded the upgrade or that file is full, so its retry gets 422. A gateway reads that file only once the floor has moved.
 
 **Cost.** A gateway that rebuilds its keys refuses writes for as long as the error lasts.
 

@@ -38,6 +38,18 @@ def check_records(network, first_position=FIRST_POSITION):
         assert network.get_status(**node)["first_position"] == first_position
 
 
+def assert_keys_are_refused(network):
+    for write in RESPONSES["writes"]:
+        if write["receipt"]["first_position"] >= FIRST_POSITION:
+
+            def send_retry(key=write["idempotency_key"]):
+                response = network.write_records(key=key)
+                return response.status not in (0, 503, 504) and [response]
+
+            (response,) = wait_until(send_retry, 90)
+            assert response.status == 422, write
+
+
 def list_first_data_files(network):
     return [min(network.directory.glob(f"gateways/{index}/*.data")) for index in range(2)]
 
@@ -128,6 +140,16 @@ def test_damaged_archive_gets_503_and_a_snapshot_names_what_it_leaves_out(stored
     assert sorted(response.status for response in responses) == [200] * (len(RECORDS) - 1) + [503]
 
 
+def test_lost_archive_saves_no_key_twice(stored_network):
+    max(stored_network.directory.glob("retention/*.keys")).write_bytes(bytes(4))
+    stored_network.assert_launch()
+    stored_network.require_command("down")
+    shutil.rmtree(stored_network.directory / "retention-archive")
+    stored_network.assert_launch()
+    stored_network.restart_gateway(gateways=[0, 1], disk="wipe")
+    assert_keys_are_refused(stored_network)
+
+
 def test_unreadable_gateway_log_stops_the_upgrade_and_every_copy(stored_network, tmp_path):
     flip_bit(stored_network.directory / "gateways/0/chain.log", 100)
     assert stored_network.run_command("snapshot", tmp_path / "snapshot").returncode == 2
@@ -166,6 +188,19 @@ def test_keys_of_records_without_shards_survive_restores_and_wipes(stored_networ
     network.restart_gateway(gateways=[0, 1], disk="wipe")
     for write in writes:
         assert_reused_key(write)
+
+
+@pytest.mark.parametrize("source_type", ["resume", "directory", "snapshot"])
+def test_keys_of_records_without_shards_outlive_their_removal(stored_network, create_network, source_type):
+    """Release 0.5.0 has dropped all keys from its file, and wrote none into a snapshot."""
+    max(stored_network.directory.glob("retention/*.keys")).write_bytes(bytes(4))
+    sources = {"directory": stored_network.directory, "snapshot": FIXTURE / "network.snapshot"}
+    network = stored_network if source_type == "resume" else create_network("copy")
+    network.assert_launch(*(["--from", sources[source_type]] if source_type in sources else []))
+    write_until(network, lambda: network.get_status()["first_position"] >= RESPONSES["first_shard_position"])
+    network.restart_gateway(gateways=[0, 1], disk="wipe")
+    assert_keys_are_refused(network)
+    network.assert_command("audit")
 
 
 def read_archive(network, index):

@@ -29,6 +29,9 @@ pub(crate) struct PrefixKeys {
 impl PrefixKeys {
     /// No gateway may save the key of the request at `position` again below the result.
     pub fn find_expiry(&self, position: Position) -> Position {
+        if position < self.removed_keys.first_audited_position {
+            return Position(0);
+        }
         let index = self.expiries.partition_point(|(end_position, _)| *end_position <= position);
         self.expiries.get(index).map_or(Position(u64::MAX), |(_, expiry)| *expiry)
     }

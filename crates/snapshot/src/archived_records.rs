@@ -15,6 +15,7 @@ use wildgate_scenario::Scenario;
 use wildgate_storage::{Archive, ArchiveWriter, Floors, LogReader, StorageError};
 use wildgate_types::{Block, BlockData, Committee, Digest, Height, StoredPayload};
 
+use crate::archived_keys::ArchivedKeys;
 use crate::stored_logs::StoredLogs;
 
 /// The heights from an index's floor to its audited height.
@@ -156,6 +157,7 @@ pub(crate) fn move_to_archive(data_dir: &DataDir, scenario: &Scenario) -> Result
         ArchivedRecords::open(data_dir, network_id)?,
         create_archive_writer(data_dir, scenario, network_id)?,
     );
+    let mut keys = ArchivedKeys::read_from(data_dir, scenario, records.index.get_audited_height())?;
     let (mut lost_height, mut has_record) = (None, false);
     for range in records.index.prefix_heights.windows(2) {
         for height in (range[0].0 + 1..=range[1].0).map(Height) {
@@ -172,6 +174,7 @@ pub(crate) fn move_to_archive(data_dir: &DataDir, scenario: &Scenario) -> Result
             // A repetition writes each file again, since an interruption may have left it in only one copy.
             if let Some(payloads) = payloads.filter(|payloads| !payloads.is_empty()) {
                 writer.append_payloads(&block, &payloads)?;
+                keys.add_block(&block, &payloads);
             }
         }
         writer.finish_file()?;
@@ -180,6 +183,7 @@ pub(crate) fn move_to_archive(data_dir: &DataDir, scenario: &Scenario) -> Result
         records.gateway_logs.iter().try_for_each(|log| log.apply_floors(floors))?;
     }
     writer.remove_other_files()?;
+    keys.write_file()?;
     let mut heights = records.index.prefix_heights;
     if let Some(height) = lost_height {
         let count = heights.partition_point(|&end| end < height);

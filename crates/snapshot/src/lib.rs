@@ -4,6 +4,7 @@
 //! the logs that it finds (`stored_logs`). Every other start is a restore into a new directory, from a file
 //! (`file_chain`) or from another directory's logs (`directory_chain`), after which all validators have one state.
 
+mod archived_keys;
 mod archived_records;
 mod chain;
 mod directory_chain;

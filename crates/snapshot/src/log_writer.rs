@@ -16,6 +16,7 @@ use wildgate_types::{
     VotingState,
 };
 
+use crate::archived_keys::ArchivedKeys;
 use crate::archived_records::create_archive_writer;
 use crate::chain::{Chain, FullBlock};
 
@@ -113,7 +114,10 @@ pub(crate) fn write_logs(
     let (mut archive, mut limits) = (None, None);
     if let RestoreTarget::Network(data_dir, settings) = target {
         if audited_height > start_height {
-            archive = Some(create_archive_writer(data_dir, &settings.scenario, network_id)?);
+            archive = Some((
+                create_archive_writer(data_dir, &settings.scenario, network_id)?,
+                ArchivedKeys::read_from(data_dir, &settings.scenario, audited_height)?,
+            ));
         }
         if settings.scenario.retain.is_some() {
             let committee = Committee::new(manifest.genesis.clone())?.into();
@@ -142,12 +146,13 @@ pub(crate) fn write_logs(
                 height < committed_height && (prefix.is_none() || height > start_height)
             })
         });
-        if let Some(archive) = &mut archive {
+        if let Some((archive, keys)) = &mut archive {
             for EncodedBlock { block, payloads, .. } in
                 window.iter().filter(|encoded| encoded.block.get_height() <= audited_height)
             {
                 if !payloads.is_empty() {
                     archive.append_payloads(block, payloads)?;
+                    keys.add_block(block, payloads);
                 }
                 if manifest.list_prefix_heights().any(|height| height == block.get_height()) {
                     archive.finish_file()?;
@@ -164,6 +169,7 @@ pub(crate) fn write_logs(
             seal_log(*owner, log)
         })?;
     }
+    archive.map_or(Ok(()), |(_, keys)| keys.write_file())?;
     let Chain { highest_certificate, commit_certificate, .. } = chain;
     let last_voted = highest_certificate.vote.rank;
     let state = VotingState {

@@ -18,7 +18,7 @@ use wildgate_types::{Digest, Height, KeptDraw, Position};
 
 use self::files::{read_json, write_json};
 pub use self::files::{read_retention_file, write_retention_file};
-pub use self::removed_keys::RemovedKeys;
+pub use self::removed_keys::{KeyHash, RemovedKeys};
 
 /// The hidden command that audits the heights which are removed next.
 pub const AUDIT_PREFIX_COMMAND: &str = "audit-prefix";

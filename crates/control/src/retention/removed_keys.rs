@@ -29,6 +29,8 @@ pub struct RemovedKeys {
     pub is_complete: bool,
     /// All removed keys were older than this window and its margin when the file was written. `None` if that is unknown.
     pub retry_window_s: Option<u32>,
+    /// Release 0.5.0 had forgotten the keys below this position, and so may have saved them again.
+    pub first_audited_position: Position,
     /// Ascending. Each has 80 bits of a hash, and then the position of its request.
     entries: Vec<u128>,
 }
@@ -108,6 +110,14 @@ impl RemovedKeys {
         self.entries.sort();
     }
 
+    /// Like [`Self::add_keys`], for the keys of records without shards. Skips those that it has.
+    pub fn restore_keys(&mut self, mut keys: Vec<(KeyHash, Position)>, retain_bytes: u64) {
+        keys.retain(|&(hash, position)| self.find_position(hash) < Some(position));
+        let end_position = keys.iter().map(|(_, position)| position.get_next()).max().unwrap_or_default();
+        self.first_audited_position = self.first_audited_position.max(end_position);
+        self.add_keys(keys, retain_bytes);
+    }
+
     /// The position of the last removed request with this key.
     pub fn find_position(&self, hash: KeyHash) -> Option<Position> {
         let upper_bound = build_entry(hash, Position(u64::MAX));
@@ -147,6 +157,16 @@ mod tests {
                 prop_assert_eq!(keys.find_position(hash_key(index)), expected);
             }
         }
+    }
+
+    #[test]
+    fn only_restored_keys_that_were_absent_are_exempt_from_the_audit() {
+        let uses = [1, 2, 3].map(|index| (hash_key(index), Position(index)));
+        let mut keys = RemovedKeys::default();
+        keys.add_keys([uses[2]], u64::MAX);
+        (0..2).for_each(|_| keys.restore_keys(uses.to_vec(), u64::MAX));
+        assert!(uses.iter().all(|&(hash, position)| keys.find_position(hash) == Some(position)));
+        assert_eq!((keys.entries.len(), keys.first_audited_position), (3, Position(3)));
     }
 
     #[test]
