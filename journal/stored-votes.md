@@ -30,3 +30,6 @@ has the block without a vote, or logs that 0.5.0 wrote last. The logs then equal
 That makes the exit code right for these files, and does not show that no fix exists. An fsynced `receipt.bin` tells the two cases apart, for one more fsync in every write's latency.
 And with fewer than `quorum - f` stored votes, only more than `f` rollbacks could hide a receipt, which the guarantees exclude but the audit's tests do not. Neither was built: the
 first slows every write to spare one `up` after a rare power loss, and the second risks a wrong pass. So it is an open bug, with the expected failure `test_audit_passes_after_torn_votes`.
+
+Two further ways were analyzed, and not built. A bound that the gateway fsyncs beside the votes costs no latency, but is just as durable when the votes tear, so it decides nothing: the write must follow the quorum's votes.
+The gateway could fsync `receipt.bin` while the leader fsyncs its proof, and issue receipts after both. That needs a further message from the leader, and adds an fsync to each block on a shared disk.
