@@ -27,6 +27,8 @@
 - On such a disk, a leader that stops is deposed up to 450 ms later. Its successors get no margin for the batches that are already late.
 - Fewer turns also means fewer hostile ones, which explains part of the latencies above. `slow_leader` does not use the margin, so a leader that did could be that much slower.
 - Fsyncs of about one block interval get a small margin, and still cost a simulated network's first few leaders their turns, until the congestion margin has grown.
+  `fsyncs_of_one_block_interval_depose_none_of_the_first_leaders` is expected to fail.
+- With fast fsyncs nothing changes beyond the seeds' noise: 8 simulated `hostile` networks had a mean p99 of 100 ms instead of 97 on 4 cores, and 412 instead of 397 on one.
 
 ## Wrong guesses
 
