@@ -68,6 +68,27 @@ if 504 in save_bet():
     assert (exit_code, report["failures"][0]["message"]) == (4, "AssertionError: charged twice")
 
 
+def test_assertion_with_a_timeout_among_its_values_does_not_pass(explore_app):
+    source = """
+save_bet()
+assert not has_fault("hold_write", "4s"), "<Reply.TIMEOUT: 2> != <Reply.ACCEPTED: 1>"
+"""
+    exit_code, report = explore_app(source, *LONG_SEARCH)
+    assert (exit_code, ["assertion" in failure["note"] for failure in report["failures"]]) == (3, [True])
+
+
+@pytest.mark.parametrize(("has_later_request", "expected_code"), [(True, 3), (False, 0)])
+def test_search_is_inconclusive_if_the_command_heals_before_a_request(explore_app, has_later_request, expected_code):
+    source = f"""
+import wildgate
+save_bet("first")
+wildgate.Network.attach().heal_faults()
+if {has_later_request}:
+    save_bet("second")
+"""
+    assert explore_app(source, *SHORT_SEARCH)[0] == expected_code
+
+
 def test_timeout_without_a_replay_is_undecided(explore_app):
     exit_code, report = explore_app("if 504 in save_bet(): raise TimeoutError", *SHORT_SEARCH, "--max-shrinks=0")
     assert (exit_code, report["failures"][0]["status"]) == (3, "undecided")

@@ -26,6 +26,14 @@ static TIMEOUT_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
         r"(?i)timed[ -]?out|time-?out ?(error|exception|expired|exceeded|of |after |waiting |[>(]\s*>?\d)|\btimeout:|\btimeout\s*$|deadline ?(has )?(exceeded|elapsed|passed)|(not|never|no) .*\b(within|in time)\b",
     )
 });
+static ASSERTION_PATTERN: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(r"(?i)assert|\bexpect(ed\b|\()"));
+/// The only form in which an assertion establishes a timeout. Any other may be among the values that it compares.
+static DEADLINE_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(
+        r"(?i)(not|never|no) .*\b(within [\d.]+ ?(m?s|(milli)?sec(ond)?s?|min(ute)?s?)|in time)\b",
+    )
+});
 static EXCEPTION_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
         r"^(E\s+)?(Unhandled exception\. )?([\w.]*(Error|Exception|Failure)\b|thread .* panicked)|^E\s+assert ",
@@ -78,18 +86,30 @@ impl Failure {
         Self { group, message: message.into(), test: None }
     }
 
-    fn from_message(text: &str, test: Option<String>) -> Self {
+    /// `error_type` is the name of the error's class, if `text` lacks it.
+    fn from_message(text: &str, error_type: Option<&str>) -> Self {
         let text = text.split_once(SDK_DIAGNOSTICS_PREFIX).map_or(text, |(message, _)| message);
         let line = text.lines().map(str::trim).find(|line| !line.is_empty()).unwrap_or("the test failed");
         let message: String =
             line.chars().filter(|character| !character.is_control()).take(MAX_MESSAGE_CHARACTERS).collect();
-        // An assertion may quote a value such as 'timed out'.
-        let group = match [line, &remove_quotes(line)].map(|line| TIMEOUT_PATTERN.is_match(line)) {
+        let line = format!("{} {line}", error_type.unwrap_or_default());
+        let certain_pattern =
+            if ASSERTION_PATTERN.is_match(&line) { &DEADLINE_PATTERN } else { &TIMEOUT_PATTERN };
+        // A message may quote a value such as 'timed out'.
+        let group = match [TIMEOUT_PATTERN.is_match(&line), certain_pattern.is_match(&remove_quotes(&line))] {
             [true, true] => Group::Timeout,
             [false, _] if !line.contains(CANCELLED_TEST_MESSAGE) => Group::Message(remove_values(&message)),
             _ => Group::PossibleTimeout(remove_values(&message)),
         };
-        Self { group, message, test }
+        Self::new(group, message)
+    }
+}
+
+/// Of a JUnit file's `failure` or `error`. `node --test` wraps each error, and names its class only in the text.
+fn find_error_type<'a>(result: roxmltree::Node<'a, '_>) -> Option<&'a str> {
+    match result.attribute("type")? {
+        "testCodeFailure" => result.text()?.split_once("\n  cause: ")?.1.split([':', '\n']).next(),
+        error_type => Some(error_type),
     }
 }
 
@@ -105,7 +125,9 @@ pub fn parse_junit(text: &str) -> Vec<Failure> {
         };
         let message = result.attribute("message").or(result.text()).unwrap_or_default();
         let duration_s: f64 = case.attribute("time").and_then(|time| time.parse().ok()).unwrap_or_default();
-        failures.push((duration_s, Failure::from_message(message, case.attribute("name").map(String::from))));
+        let test = case.attribute("name").map(String::from);
+        failures
+            .push((duration_s, Failure { test, ..Failure::from_message(message, find_error_type(result)) }));
     }
     failures.sort_by(|left, right| left.0.total_cmp(&right.0));
     failures.into_iter().map(|(_, failure)| failure).collect()
@@ -224,6 +246,43 @@ mod tests {
             let is_established = last_line.is_some_and(|line| timeouts.contains(line))
                 && !lines.iter().any(|line| errors.contains(line));
             assert_eq!(group == Group::Timeout, is_established, "{lines:?}");
+        }
+    }
+
+    #[test]
+    fn assertion_that_mentions_a_timeout_does_not_establish_one() {
+        for line in [
+            "assert <Reply.TIMEOUT: 2> == <Reply.ACCEPTED: 1>",
+            "E   AssertionError: charged twice after a timeout",
+            "AssertionError: the stake is not within the limits",
+            "expected { timedOut: true } to deeply equal { timeout: 30 }",
+            "Assert.Equal() Failure: TimedOut",
+        ] {
+            assert!(matches!(Failure::from_message(line, None).group, Group::PossibleTimeout(_)), "{line}");
+        }
+    }
+
+    #[test]
+    fn class_of_a_junit_failure_counts_as_a_part_of_its_message() {
+        let possible_timeout = Group::PossibleTimeout("twice after a timeout".into());
+        for (error_type, message, cause, group) in [
+            ("TimeoutError", "the draw still waits", "", Group::Timeout),
+            ("testCodeFailure", "the draw still waits", "Error [TimeoutError]", Group::Timeout),
+            (
+                "testCodeFailure",
+                "the draw still waits",
+                "Error",
+                Group::Message("the draw still waits".into()),
+            ),
+            ("testTimeoutFailure", "test timed out after 5ms", "", Group::Timeout),
+            ("AssertionError", "twice after a timeout", "", possible_timeout.clone()),
+            ("testCodeFailure", "twice after a timeout", "AssertionError [ERR_ASSERTION]", possible_timeout),
+        ] {
+            let result = format!(
+                "<failure type='{error_type}' message='{message}'>\n  cause: {cause}: {message}</failure>"
+            );
+            let failures = parse_junit(&format!("<testcase>{result}</testcase>"));
+            assert_eq!((failures[0].message.as_str(), &failures[0].group), (message, &group), "{result}");
         }
     }
 

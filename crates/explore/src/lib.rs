@@ -50,6 +50,9 @@ const MIN_DEFAULT_RUN_COUNT: u32 = 12;
 /// The parts of the time limit after which the search ends, with and without a failure. The rest is for shrinking.
 const SEARCH_SHARES: [f64; 2] = [0.6, 0.8];
 
+const HEAL_NOTE: &str = "the command sends requests after it has ended all faults with `heal`, so a passing run has no \
+    result; let each test end only its own faults";
+
 /// Ends early, with what it has found, once `interruption` is cancelled. It leaves no process.
 #[inline(never)]
 pub fn explore_app(
@@ -81,9 +84,13 @@ async fn run_steps(
     let schedules = list_schedules(options, &runner.scenario, &runner.profile);
     let schedule_count = schedules.len();
     let deadlines = SEARCH_SHARES.map(|share| start_time + time_limit.mul_f64(share));
-    let (mut results, unchecked_count) =
+    let (mut results, mut unchecked_count) =
         search::run_schedules(&runner, schedules, deadlines, &progress, interruption).await;
     let searched_count = results.len();
+    if runner.profile.has_request_after_heal {
+        progress.print_line(HEAL_NOTE);
+        unchecked_count += results.iter().filter(|result| result.failures.is_empty()).count();
+    }
     periodic::discard_uncontrolled_results(&mut results, &progress);
     results.insert(0, baseline);
     let groups = search::group_failures(results);

@@ -45,6 +45,9 @@ pub struct Profile {
     /// The indexes of the validators that the app calls.
     pub validators: BTreeSet<u16>,
     pub operators: BTreeSet<u16>,
+    /// No fault of a schedule reaches such a request.
+    pub has_request_after_heal: bool,
+    is_healed: bool,
     /// The records with each key.
     record_counts: BTreeMap<Option<String>, u64>,
     /// Whether a stream has no `key` filter, and so has the records of several keys.
@@ -55,7 +58,9 @@ pub struct Profile {
 
 impl Profile {
     pub fn add_event(&mut self, node: Node, event: &Event) {
+        self.is_healed |= matches!(event, Event::Heal);
         let Event::Request(request) = event else { return };
+        self.has_request_after_heal |= self.is_healed;
         match node {
             Node::Gateway(_) => self.add_gateway_request(request),
             Node::Validator(index) => _ = self.validators.insert(index),

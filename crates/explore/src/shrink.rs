@@ -27,7 +27,8 @@ const FINAL_REPLAY_COUNT: usize = 5;
 const MAX_ALONE_RUN_COUNT: usize = 5;
 
 const POSSIBLE_TIMEOUT_NOTE: &str = "The output does not show whether a timeout was the failure, and the faults would \
-    explain one. Write a JUnit file to {junit}, or set --long-delay below the tests' timeouts.";
+    explain one. Write a JUnit file to {junit}, mention no timeout in an assertion, or set --long-delay below the tests' \
+    timeouts.";
 const MANY_KEYS_NOTE: &str = "The fault selects a request on each key, and these delays together may exceed the test's \
     timeout. Raise that timeout: a test that hangs still fails.";
 const FAILED_CONTROL_NOTE: &str =

@@ -116,6 +116,7 @@ pub(crate) async fn heal_network(
             })
         })
         .await?;
+    supervisor.record_event(wildgate_trace::Event::Heal);
     let convert_error = |error| create_server_problem(anyhow!("all faults have ended, but {error:#}"));
     let unreachable_machines = supervisor.wait_until_applied(&change, true).await.map_err(convert_error)?;
     if let Some(node) =

@@ -128,6 +128,8 @@ pub enum Event {
     GapRevocation {
         age_us: u64,
     },
+    /// A command has ended all faults, and has cancelled the scheduled ones.
+    Heal,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
