@@ -32,7 +32,7 @@ const RETRY_MARGIN_US: u64 = 2 * SECOND_US;
 const LOOP_ASSUMPTION: &str =
     ". This assumes that one loop sent them; if separate tasks did, give each its own Wildgate-Operation";
 
-/// The refusals of one request, as long as each arrives within the `Retry-After` of the one before.
+/// The refusals of one request by one gateway, as long as each arrives within the `Retry-After` of the one before.
 struct Sequence {
     connection: u64,
     /// The current period starts with a refusal, and ends with its `Retry-After`. A task that waits sends once in it.
@@ -112,8 +112,13 @@ impl StormTable {
         }
         let connection = hash_value((exchange.node, exchange.request.connection));
         let end_us = time_us.saturating_add(u64::from(retry_after_s) * SECOND_US - TIMER_TOLERANCE_US);
-        // The requests of different operations are no repeats.
-        let id = hash_value((content_hash, (!is_keyed).then_some(connection), &exchange.request.operation));
+        // The requests of different operations are no repeats, and a `Retry-After` applies only to its own gateway.
+        let id = hash_value((
+            content_hash,
+            exchange.node,
+            (!is_keyed).then_some(connection),
+            &exchange.request.operation,
+        ));
         let records = exchange.list_records();
         let records_hash =
             (!records.is_empty()).then(|| hash_value(Vec::from_iter(records.iter().map(hash_purpose))));

@@ -54,6 +54,29 @@ fn loop_is_proven_unless_two_tasks_could_send_its_attempts() {
 }
 
 #[test]
+fn failover_is_a_storm_only_if_it_ignores_the_retry_after_of_one_gateway() {
+    for (interval_ms, round_ms, expected_count) in [(150, 1_200, 0), (10, 30, 3)] {
+        let mut trace = Trace::new();
+        for _ in 0..10 {
+            for index in 0..3 {
+                trace.node = Node::Gateway(index);
+                let sent = send_attempt(&mut trace, true);
+                trace.refuse_request(sent, 1);
+                trace.advance_time(interval_ms);
+            }
+            trace.advance_time(round_ms - 3 * interval_ms);
+        }
+        let sent = send_attempt(&mut trace, true);
+        trace.answer_request(sent, None);
+        assert_eq!(
+            trace.exit_app(),
+            vec![(Proven, RetryStorm, vec![]); expected_count],
+            "round_ms={round_ms}"
+        );
+    }
+}
+
+#[test]
 fn loop_that_never_succeeds_is_proven_only_beyond_any_number_of_tasks() {
     for (is_write, attempt_count, level) in
         [(true, 80, Suspected), (true, 81, Proven), (false, 500, Suspected), (false, 501, Proven)]
