@@ -39,11 +39,12 @@ async Task RepeatEveryCallAsync(WildgateTest test)
         var table = new Table(client, test.Key);
         await Task.WhenAll(bets.Select(bet => table.PlaceBetAsync(bet)));
         await table.SettleHandAsync();
-    }
 
-    var records = (await test.Client.ReadRecordsAsync(new() { Key = test.Key }).ToListAsync()).ToLookup(record => record.Kind);
-    AssertEqual((2, 1), (records["bet"].Count(), records["deal"].Count()));
-    AssertEqual(350, records["payout"].Sum(record => record.ParseData<Payout>().AmountCents));
+        // Another client may use another gateway, which shows these records later.
+        var records = (await client.ReadRecordsAsync(new() { Key = test.Key }).ToListAsync()).ToLookup(record => record.Kind);
+        AssertEqual((2, 1), (records["bet"].Count(), records["deal"].Count()));
+        AssertEqual(350, records["payout"].Sum(record => record.ParseData<Payout>().AmountCents));
+    }
 }
 
 static void AssertEqual<T>(T expected, T actual)
