@@ -202,6 +202,39 @@ def test_each_stop_gives_the_stored_plan_a_later_second(create_cluster):
     assert int(stop_time_s) < min(times_s[0]) <= max(times_s[0]) < min(times_s[1])
 
 
+@pytest.mark.parametrize("longer_history", ["backup", "network"])
+@pytest.mark.parametrize("machine_index", [0, 3])
+def test_backup_of_an_undone_history_is_refused(create_cluster, machine_index, longer_history):
+    cluster = start_with_backups(create_cluster, 4)
+    machine = cluster.machines[machine_index]
+
+    def extend_history(value, min_height):
+        """Returns the height of the last record, and the saved values."""
+        cluster.start_machines(cluster.machines)
+        cluster.wait_for_ready()
+        values = [value]
+        while (height := cluster.save_values([value])[0]["height"]) < min_height:
+            values.append(value)
+        cluster.wait_for_height(height, "validators", range(4))
+        stop_machines(cluster.machines)
+        return height, values
+
+    height, _ = extend_history("undone", 100 if longer_history == "backup" else 0)
+    later_backup = shutil.copytree(machine.directory, machine.directory.with_suffix(".later"))
+    restore_backups(cluster.machines)
+    _, values = extend_history("new", height + 40 if longer_history == "network" else 0)
+    shutil.rmtree(machine.directory)
+    later_backup.rename(machine.directory)
+    cluster.start_machines([other for other in cluster.machines if other is not machine])
+    assert "another history" in str(machine.boot_machine())
+
+    cluster.install_fresh_copy(machine)
+    cluster.start_machines([machine])
+    cluster.wait_for_ready()
+    cluster.retry_write([build_bet("last")], timeout_s=90).require_body()
+    assert cluster.read_values() == [0, *values, "last"]
+
+
 def start_with_segments(start_cluster):
     cluster = start_cluster(4, '[tuning]\nsegment_size = "256KiB"', validator_count=4)
     log_paths = [path for machine in cluster.machines for path in machine.directory.glob("*/*/chain.log")]

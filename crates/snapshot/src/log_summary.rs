@@ -8,7 +8,8 @@ use wildgate_control::ConfirmedBlock;
 use wildgate_directory::data_dir::DataDir;
 use wildgate_directory::role::Role;
 use wildgate_scenario::Scenario;
-use wildgate_types::{Height, History, Peer, Rank};
+use wildgate_storage::LogChain;
+use wildgate_types::{Digest, Height, History, Peer, Rank};
 
 use crate::log_coverage::LogCoverage;
 use crate::node_log::NodeLog;
@@ -58,6 +59,27 @@ impl NodeLog {
 fn open_validator_logs(data_dir: &DataDir, scenario: &Scenario) -> Result<StoredLogs> {
     // A restore over the directory leaves the log of a gateway that was adopted later.
     StoredLogs::open_nodes(data_dir, scenario.list_identities(Role::Validator).collect())
+}
+
+/// The hashes of the committed blocks at `heights`, by height. The last committed block stands for any greater height.
+pub fn read_committed_hashes(
+    data_dir: &DataDir,
+    scenario: &Scenario,
+    heights: &[Height],
+) -> Result<BTreeMap<Height, Digest>> {
+    run_in_thread_pool(|| {
+        let stored = open_validator_logs(data_dir, scenario)?;
+        let chains = Vec::from_iter(
+            stored.logs.iter().map(|log| LogChain::new(&stored.committee, log.reader.clone())),
+        );
+        let max_height = chains.iter().map(LogChain::get_height).max().unwrap_or_default();
+        let read_hash = |height: Height| {
+            let mut holders = chains.iter().filter(|chain| chain.get_height() >= height);
+            Some((height, holders.find_map(|chain| chain.read_block(height))?.compute_hash()))
+        };
+        let heights = heights.iter().map(|height| max_height.min(*height));
+        Ok(heights.filter(|height| *height > Height(0)).filter_map(read_hash).collect())
+    })
 }
 
 /// Reads every sealed segment. The result holds until a node starts, which may repair them.

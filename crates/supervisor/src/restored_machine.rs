@@ -6,12 +6,15 @@
 //! A copy learns the block from the other machines, since its own files are as old as its logs. It waits for all of them,
 //! unless the copies and the machines that do not answer have at most `f` validators together. A snapshot of a file system
 //! looks like the original, so any machine with more than `f` validators also compares its logs with those that answer.
+//!
+//! A restore of all machines starts another history, to which their later backups do not belong. So a copy also compares
+//! its block with each other machine's, at the highest height that both have committed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -23,9 +26,11 @@ use wildgate_directory::receipt_file::read_receipt_blocks;
 use wildgate_directory::role::Role;
 use wildgate_plan::PersistentFaultState;
 use wildgate_scenario::fault::Disk;
-use wildgate_snapshot::{LogCoverage, LogPosition, LogSummary, read_intact_coverage, summarize_logs};
-use wildgate_types::Height;
+use wildgate_snapshot::{
+    LogCoverage, LogPosition, LogSummary, read_committed_hashes, read_intact_coverage, summarize_logs,
+};
 use wildgate_types::counts::format_count;
+use wildgate_types::{Digest, Height};
 
 use crate::Supervisor;
 use crate::controller::compute_heartbeat_interval;
@@ -49,12 +54,16 @@ pub(crate) struct LogEvidence {
     rolled_back_positions: BTreeMap<u16, LogPosition>,
     lasting: PersistentFaultState,
     coverage: Option<Vec<LogCoverage>>,
+    /// Its highest committed block up to the query's `committed_height`.
+    common_commit: Option<(Height, Digest)>,
 }
 
 #[derive(Deserialize)]
 pub(crate) struct EvidenceQuery {
     /// The validators of the machine that asks have not voted for this long.
     max_age_ms: u64,
+    /// That of the machine that asks, if it is a copy. Otherwise 0.
+    committed_height: u64,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -74,7 +83,13 @@ pub(crate) struct LogComparison {
     intact_coverage: Option<Vec<LogCoverage>>,
     /// The last one for another machine, with a time before its logs were read.
     summary: Arc<Mutex<Option<(Instant, LogSummary)>>>,
+    /// That of a copy at its start. Otherwise 0.
+    committed_height: Height,
+    /// The answers to other machines by their `committed_height`, each with such a time.
+    common_commits: Arc<Mutex<BTreeMap<Height, TimedCommit>>>,
 }
+
+type TimedCommit = (Instant, Option<(Height, Digest)>);
 
 fn count_validators(settings: &Settings, machine: usize) -> usize {
     settings.placement.count_validators(machine, settings.scenario.get_node_count(Role::Validator))
@@ -90,10 +105,22 @@ impl LogComparison {
             && !history.started_nodes.is_empty()
             && (history.awaits_confirmations || exceeds_fault_limit(settings));
         let pending = is_needed.then(|| "comparing its log with the other machines".to_owned());
-        let intact_coverage = (is_needed && history.awaits_confirmations)
-            .then(|| read_intact_coverage(data_dir, &settings.scenario))
-            .flatten();
-        Self { pending, intact_coverage, start_time: Instant::now(), summary: Arc::default() }
+        let (mut intact_coverage, mut committed_height) = (None, Height(0));
+        if is_needed && history.awaits_confirmations {
+            intact_coverage = read_intact_coverage(data_dir, &settings.scenario);
+            // `compare_logs` reports a log that cannot be opened.
+            let hashes = read_committed_hashes(data_dir, &settings.scenario, &[Height(u64::MAX)]);
+            committed_height = hashes.ok().and_then(|hashes| hashes.into_keys().next()).unwrap_or_default();
+        }
+        let (summary, common_commits) = Default::default();
+        Self {
+            pending,
+            intact_coverage,
+            start_time: Instant::now(),
+            summary,
+            committed_height,
+            common_commits,
+        }
     }
 }
 
@@ -185,11 +212,13 @@ impl Supervisor {
 
     pub(crate) async fn read_log_evidence(
         &self,
-        EvidenceQuery { max_age_ms }: EvidenceQuery,
+        EvidenceQuery { max_age_ms, committed_height }: EvidenceQuery,
     ) -> Result<LogEvidence> {
         let (data_dir, scenario) = (self.environment.data_dir.clone(), self.get_settings().scenario.clone());
         let cache = Arc::clone(&self.state.lock().comparison.summary);
         let intact_coverage = self.state.lock().comparison.intact_coverage.clone();
+        let (commits, height) =
+            (Arc::clone(&self.state.lock().comparison.common_commits), Height(committed_height));
         // The task outlasts a request that times out, so that the next one finds its result.
         let min_time = Instant::now().checked_sub(Duration::from_millis(max_age_ms));
         let read_summary = move || {
@@ -198,20 +227,52 @@ impl Supervisor {
                 Some(entry) => entry,
                 None => (Instant::now(), summarize_logs(&data_dir, &scenario, &[], intact_coverage, None)?),
             };
-            anyhow::Ok(cache.insert(entry).1.clone())
+            let (summary, mut commits) = (cache.insert(entry).1.clone(), commits.lock());
+            if height > Height(0) && commits.get(&height).is_none_or(|(time, _)| Some(*time) < min_time) {
+                let time = Instant::now();
+                commits.insert(
+                    height,
+                    (time, read_committed_hashes(&data_dir, &scenario, &[height])?.pop_first()),
+                );
+            }
+            anyhow::Ok((summary, commits.get(&height).and_then(|(_, commit)| *commit)))
         };
-        let summary = tokio::task::spawn_blocking(read_summary).await??;
+        let (summary, common_commit) = tokio::task::spawn_blocking(read_summary).await??;
         let is_waiting = self.state.lock().history.awaits_confirmations;
-        self.create_evidence(&summary, is_waiting)
+        Ok(LogEvidence { common_commit, ..self.create_evidence(&summary, is_waiting)? })
     }
 
     async fn fetch_log_evidence(&self, machine: usize) -> Result<LogEvidence> {
         let max_age_ms = self.state.lock().comparison.start_time.elapsed().as_millis();
-        let url = self.addresses.get_control_url(machine);
-        let request = self.http.get(format!("{url}{LOG_EVIDENCE_PATH}?max_age_ms={max_age_ms}"));
+        let (url, height) =
+            (self.addresses.get_control_url(machine), self.state.lock().comparison.committed_height.0);
+        let request = self
+            .http
+            .get(format!("{url}{LOG_EVIDENCE_PATH}?max_age_ms={max_age_ms}&committed_height={height}"));
         let response =
             request.bearer_auth(&self.get_settings().control_token).timeout(REQUEST_TIMEOUT).send().await?;
         Ok(response.error_for_status()?.json().await?)
+    }
+
+    /// Fails if one of the machines has committed another block than this one. `commits` is by machine.
+    async fn check_common_history(&self, commits: BTreeMap<usize, (Height, Digest)>) -> Result<()> {
+        if commits.is_empty() {
+            return Ok(());
+        }
+        let (data_dir, scenario) = (self.environment.data_dir.clone(), self.get_settings().scenario.clone());
+        let heights = Vec::from_iter(commits.values().map(|(height, _)| *height));
+        let hashes =
+            tokio::task::spawn_blocking(move || read_committed_hashes(&data_dir, &scenario, &heights))
+                .await??;
+        for (machine, (height, hash)) in commits {
+            ensure!(
+                hashes.get(&height).is_none_or(|own_hash| *own_hash == hash),
+                "this directory has another history than machine {}, with another block at height {height}, as a backup \
+                 from before a restore of the network would; replace this machine with a fresh one, {REMEDY}",
+                self.get_settings().placement.hosts[machine]
+            );
+        }
+        Ok(())
     }
 
     /// Makes one attempt. Returns whether the nodes may start.
@@ -222,6 +283,9 @@ impl Supervisor {
         let (settings, is_copy) = (self.get_settings(), self.state.lock().history.awaits_confirmations);
         let machines = (0..settings.placement.hosts.len()).filter(|machine| *machine != settings.machine);
         let responses = join_all(machines.clone().map(|machine| self.fetch_log_evidence(machine))).await;
+        let commits = (machines.clone().zip(&responses))
+            .filter_map(|(machine, response)| Some((machine, response.as_ref().ok()?.common_commit?)));
+        self.check_common_history(commits.collect()).await?;
         let unanswered = machines.zip(&responses).filter(|(_, response)| response.is_err());
         let unanswered = Vec::from_iter(unanswered.map(|(machine, _)| machine));
         let mut others = Vec::from_iter(responses.into_iter().flatten());

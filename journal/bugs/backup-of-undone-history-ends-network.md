@@ -1,0 +1,11 @@
+# One machine's backup from before a restore of the network ended it
+
+- **Found by:** the model tester `tops`.
+- **Symptom:** All four machines had returned to an earlier backup and saved new records. One was then restored from its later backup. It started and served other records at confirmed positions.
+  The three intact validators saw their own later votes in its certificates, marked their voting state as lost, and never voted again.
+- **Cause:** The comparison of the logs used heights and ranks, so a longer foreign log was not behind. Hashes counted only on a machine with more than `f` validators.
+- **Fix:** A copy states its committed height, and each machine answers with its block at that height, or with its last one if that is lower. If the copy has another block there, it exits before any node starts.
+  The others' last blocks alone would miss a foreign log that is shorter than theirs.
+- **Cost:** A copy opens its logs once more at its start and per attempt, and each other machine once per height that it is asked for. Copies of two histories that wait for each other both exit.
+- **Limits:** A machine without validators makes no comparison, so wipe the gateway of such a backup. Neither does the snapshot of a file system, which looks like the original.
+- **Test:** `test_backup_of_an_undone_history_is_refused`.
