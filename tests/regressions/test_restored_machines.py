@@ -48,8 +48,8 @@ def restore_backups(machines):
         machine.directory.with_suffix(".backup").rename(machine.directory)
 
 
-def is_refused(machine):
-    return "an earlier backup" in (machine.directory / "logs/supervisor.log").read_text()
+def is_refused(machine, message="an earlier backup"):
+    return message in (machine.directory / "logs/supervisor.log").read_text()
 
 
 def assert_nodes_wait(cluster, awaited_machine):
@@ -226,8 +226,10 @@ def test_backup_of_an_undone_history_is_refused(create_cluster, machine_index, l
     shutil.rmtree(machine.directory)
     later_backup.rename(machine.directory)
     cluster.start_machines([other for other in cluster.machines if other is not machine])
-    assert "another history" in str(machine.boot_machine())
+    machine.boot_machine()
+    assert wait_until(lambda: is_refused(machine, "another history"), 60)
 
+    machine.kill_processes()
     cluster.install_fresh_copy(machine)
     cluster.start_machines([machine])
     cluster.wait_for_ready()
@@ -275,11 +277,14 @@ def test_backups_without_segments_are_refused(start_cluster, extension, is_damag
     restore_without_files(cluster.machines)
     *others, last = cluster.machines
     cluster.start_machines(others)
-    assert "too few nodes of all machines have the sealed block or records" in str(last.boot_machine())
+    # The first machine that has all answers exits, after which the others wait for it.
+    last.boot_machine()
+    message = "too few nodes of all machines have the sealed block or records"
+    assert wait_until(lambda: any(is_refused(machine, message) for machine in cluster.machines), 60)
     assert cluster.retry_write(timeout_s=3).status != 200, "a log without its first records was extended"
 
     # The gateway's machine has every block and record.
-    for machine in others:
+    for machine in cluster.machines:
         machine.kill_processes()
     restore_backups(cluster.machines[:1])
     restore_without_files(cluster.machines[1:])
