@@ -13,6 +13,7 @@ import pytest
 from harness.conditions import require_setup, wait_until
 from harness.copies import assert_launch_is_refused, copy_files, damage_bodies, write_liveness_file
 from harness.disks import mount_fuse
+from harness.log_frames import has_sealed_segment
 from harness.processes import list_process_tree, run_tool, send_signal
 
 FIXTURE_DIRECTORY = Path(__file__).parents[2] / "crates/cli/tests/fixtures"
@@ -110,7 +111,7 @@ def test_killed_network_without_gateway_keeps_its_confirmations(network, create_
 def seal_first_segment(network):
     def has_sealed():
         network.save_values([os.urandom(24 << 10).hex()])
-        return all(list(path.parent.glob("0000000001-*.blocks")) for path in network.directory.glob("*/*/chain.log"))
+        return all(map(has_sealed_segment, network.directory.glob("*/*/chain.log")))
 
     require_setup(wait_until(has_sealed, 90), "a node has sealed no segment")
     has_rotated = wait_until(lambda: not list(network.directory.glob("*/*/chain.new")), 30)

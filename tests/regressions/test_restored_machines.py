@@ -9,6 +9,7 @@ import pytest
 import wildgate
 from harness.conditions import require_setup, wait_until
 from harness.copies import damage_bodies
+from harness.log_frames import has_sealed_segment
 from harness.processes import run_tool
 from harness.records import build_bet
 
@@ -243,8 +244,7 @@ def start_with_segments(start_cluster):
 
     def has_sealed():
         cluster.save_values([os.urandom(24 << 10).hex()])
-        # The log refers to a segment before the next one is written.
-        return all(len(list(path.parent.glob("*.blocks"))) > 1 for path in log_paths)
+        return all(len(list(path.parent.glob("*.blocks"))) > 1 and has_sealed_segment(path) for path in log_paths)
 
     require_setup(wait_until(has_sealed, 90), "a node has not sealed two segments")
     return cluster

@@ -73,3 +73,9 @@ def find_committed_height(content: bytes) -> int:
             offset = body_offset + 1 if content[body_offset] else parent_certificate_offset
             (child_height,) = struct.unpack_from("<Q", content, offset + DIGEST_BYTES)
     return child_height - 1
+
+
+def has_sealed_segment(log_path) -> bool:
+    """Segment files can exist earlier. The log has version 2 once it refers to them in place of its own frames."""
+    with log_path.open("rb") as file:
+        return int.from_bytes(file.read(12)[8:], "little") == 2
