@@ -52,7 +52,7 @@ The searches for defects were interrupted at their first failed run, so none was
 | Its own finding or assertion | The card game's `no_key` and `one_validator`; the roulette's `repeated_event`, `unbuffered_event`, `no_write_retry`, `new_key`, `early_draw`, `ignored_late` and `tight_loop` |
 | A test fails without faults | The card game's `late_bet`, `public_value`, `ignored_missing` and `inverted_ranks`; the roulette's `no_later_round` |
 | **Passed** at the default time limit, after 17 to 34 of about 120 schedules. With less load and a higher limit, its finding came within 174 to 260 s. | The card game's `new_key`, `abandoned_bet` and `redraw` |
-| Only a timeout, which the load may explain. An earlier search of `no_reconnection` **passed** after 3 of 366 schedules. | The roulette's `no_reconnection`, `resume_at_head`, `first_page`, `no_read_retry` and `refusal_as_saved` |
+| Its own failure only in a second search, with less load; the first had a timeout that the load may explain. An earlier search of `no_reconnection` **passed** after 3 of 366 schedules. | The roulette's `no_reconnection`, `resume_at_head`, `first_page`, `no_read_retry` and `refusal_as_saved` |
 
 It found three bugs: [a test's timeout proved an abandoned write](bugs/test-timeout-proves-abandoned-write.md), [later load made a timeout a hang](bugs/later-load-makes-timeout-a-hang.md), and
 [the C# example read through another client](bugs/high-card-reads-through-another-client.md). A search that its time limit cuts is still [the weakest pass](explore-timeouts.md#the-examples-afterwards).
