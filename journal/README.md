@@ -179,7 +179,7 @@ Read these first. The later sections list every entry by area, and the [bugs](#b
 - [trace-assumptions](trace-assumptions.md): Facts that only the app knows, and why findings are proven without them
 - [draw-history](draw-history.md): The ids and scopes of old draws, in sorted files
 - [trace-cost](trace-cost.md): The trace's cost under game traffic
-- [verdicts-over-seeds](verdicts-over-seeds.md): The examples and their defects on 20 new seeds, calm and on a saturated core
+- [verdicts-over-seeds](verdicts-over-seeds.md): The examples and their defects on new seeds, under `run` and `explore`, and on overloaded cores
 - [explore-on-new-apps](explore-on-new-apps.md): `explore` on 27 defects of two apps that it was not built for
 - [read-lag](read-lag.md): The fault `lag_reads`
 
