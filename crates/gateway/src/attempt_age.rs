@@ -89,7 +89,7 @@ impl AttemptAge {
         };
         last_refusal_us.fetch_max(now_us, Ordering::Relaxed);
         Err(create_expired_key(format!(
-            "the first attempt preceded this one by {age_ms} ms, so its key may have expired; read the log to learn whether the write was saved, and otherwise use a new key"
+            "the first attempt preceded this one by {age_ms} ms, so its key may have expired; the log shows whether the write was saved, unless `retain` has removed its records"
         )))
     }
 }

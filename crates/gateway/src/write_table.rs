@@ -128,7 +128,7 @@ impl Refusal {
             }
             Self::KeyExpired => Err(create_expired_key(format!(
                 "a retry with Idempotency-Key {key:?} was refused after retry_window_s, so no further attempt is saved; \
-                 read the log to learn whether the write was saved, and otherwise use a new key"
+                 the log shows whether the write was saved, unless `retain` has removed its records"
             ))),
             Self::Other(problem) => Err(problem),
         }
