@@ -8,6 +8,8 @@
   A backup lacks the launches after it, so their clients get 421, without any detection of a copy. If one machine is restored, the others still have those names.
   The C# SDK, and the pages of the Rust SDK, sent the id of `network.json` instead of the response's, and now prefer the latter as the others do.
   The first version still failed after `rsync`, which skipped the stored plan: both launches had written it within one second. A stop now [advances its time](second-rsync-skips-validator-logs.md) too.
+- **A machine that outlasts its launch:** A model tester paused one machine while the others restarted. Its nodes kept the former name, so a stream that failed over to them got 421, and the SDKs did not compare their heights with the others'.
+  A gateway or a validator is now restarted when the name changes (`test_machine_that_outlasts_its_launch_names_the_next_one`).
 - **Cost:** After a resume on several machines, the header is longer than `instance_id`. An iterator that has had no response for 32 launches gets 421.
 - **Limits:** A request with only the id of `network.json` still reaches the restored network. Backups that were taken while the other machines continued the launch know that launch, so its later records are undone without a 421.
 - **Tests:** `test_iterator_gets_421_only_if_a_restore_has_undone_its_launch`, `test_each_stop_gives_the_stored_plan_a_later_second` and `resumes_are_bounded_and_a_restored_state_lacks_the_later_ones`.

@@ -1,16 +1,19 @@
 """A backup of a machine starts only if the other machines show that it cannot fork the log."""
 
+import contextlib
 import os
 import shutil
+import signal
 import time
 
 import pytest
 
 import wildgate
 from harness.conditions import require_setup, wait_until
+from harness.connections import open_connection
 from harness.copies import damage_bodies
 from harness.log_frames import has_sealed_segment
-from harness.processes import run_tool
+from harness.processes import run_tool, send_signal
 from harness.records import build_bet
 
 
@@ -236,6 +239,28 @@ def test_backup_of_an_undone_history_is_refused(create_cluster, machine_index, l
     cluster.wait_for_ready()
     cluster.retry_write([build_bet("last")], timeout_s=90).require_body()
     assert cluster.read_values() == [0, *values, "last"]
+
+
+def read_instance_id(url):
+    """Returns None while the node is down."""
+    with contextlib.suppress(OSError), open_connection(url, 5) as connection:
+        connection.request("GET", "/healthz")
+        return connection.getresponse().getheader("Wildgate-Instance")
+
+
+def test_machine_that_outlasts_its_launch_names_the_next_one(start_cluster):
+    cluster = start_cluster(3, "gateways = 2", validator_count=4)
+    cluster.retry_write().require_body()
+    pids = cluster.machines[1].signal_processes(signal.SIGSTOP)
+    for machine in cluster.machines[::2]:
+        machine.kill_processes()
+    cluster.start_machines(cluster.machines[::2])
+    instance_id = require_setup(wait_until(lambda: read_instance_id(cluster.get_url()), 90), "gateway 0 is down")
+    require_setup(instance_id != cluster.descriptor["instance_id"], "the majority has not started a new launch")
+    send_signal(pids, signal.SIGCONT)
+    urls = [node["url"] for role in ("gateways", "validators") for node in cluster.descriptor[role]]
+    assert wait_until(lambda: set(map(read_instance_id, urls)) == {instance_id}, 60), "a node names the former launch"
+    assert cluster.retry_write(index=1).body["first_position"] == 1
 
 
 def start_with_segments(start_cluster):

@@ -71,7 +71,7 @@ pub(crate) struct Directive {
     pub round_jump_seed: Option<u64>,
     /// Set only for an operator. When this changes, the process is restarted.
     pub share_tenure: ShareTenure,
-    /// For the next start of a gateway or a validator.
+    /// Empty for an operator. When the last one changes, the process is restarted, so that all nodes name one launch.
     pub launch_instance_ids: Arc<[String]>,
 }
 
@@ -258,8 +258,9 @@ impl NodeTask {
         if self.directive.is_graceful_stop && !is_new_crash {
             self.terminate_gateway().await;
         }
-        if is_new_crash || !self.directive.should_run || previous.share_tenure != self.directive.share_tenure
-        {
+        let needs_restart = previous.share_tenure != self.directive.share_tenure
+            || previous.launch_instance_ids.last() != self.directive.launch_instance_ids.last();
+        if is_new_crash || !self.directive.should_run || needs_restart {
             self.kill_process().await;
         }
         let (path, disk) = (self.config.data_dir.clone(), self.directive.disk);
