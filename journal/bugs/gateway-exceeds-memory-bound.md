@@ -13,6 +13,6 @@
 A read that waits for a draw takes 11 KiB, so the 25,000 connections now fit beside the writes. With `Connection: close` or HTTP/1.0 it took 24 KiB, because hyper keeps its buffers.
 Now such a read waits without hyper too, which gets the request's bytes once the response is ready, and so applies the same rules to the connection as before.
 
-hyper still holds a read that is pipelined, has over 32 headers, or reuses a connection after HTTP/1.0 or `Connection: Upgrade`.
+hyper still holds a read that is pipelined, has over 32 headers, or follows a request whose body was left unread.
 About 17,000 of those, together with the largest writes in an outage, would exceed the bound. The two were measured separately. That variant of the second test is expected to fail.
 [Every validator also stores all forced outcomes](forced-outcomes-depose-honest-leaders.md).

@@ -6,4 +6,4 @@
   hyper keeps more, such as `Connection: Upgrade, HTTP2-Settings` and HTTP/1.0 with `keep-alive`. Their next request had the time of the previous one.
 - **Fix:** The server reads `Connection` as a list of options, as RFC 9112 does, and takes back each connection that persists.
 - **Limit:** hyper still keeps the connection for one more request if a handler has left a body unread, as for a 404. The server cannot see whether hyper already has that request's first bytes, so it keeps the earlier time. The 503 is then true, and its retry has the right age.
-- **Test:** `age_excludes_the_idle_time_of_each_form_of_persistent_connection`.
+- **Tests:** `age_excludes_the_idle_time_of_each_form_of_persistent_connection`. `test_write_after_an_unread_body_is_not_refused_for_the_idle_time` is expected to fail.

@@ -319,3 +319,16 @@ def test_copies_keep_the_refusal_of_a_key(tmp_path, start_network, create_networ
     copy.start_nodes("--from", tmp_path / "snapshot")
     assert_expired(send_retry(copy, "bet"))
     copy.assert_command("audit")
+
+
+@pytest.mark.open_bug("the idle time counts")
+def test_write_after_an_unread_body_is_not_refused_for_the_idle_time(stack, start_network):
+    network = start_network('retain = "1GB"\nretry_window = "1s"\n')
+    connection = stack.enter_context(socket.create_connection(parse_address(network.get_url()), 60))
+    stream = stack.enter_context(connection.makefile("rb"))
+    connection.sendall(build_write_head(BODY).replace(b"/v1/records", b"/v1/absent") + BODY)
+    require_setup(read_message(stream)[9:12] == b"404", "the first request did not get 404")
+    assert_expired(send_retry(network, "other", {"Wildgate-Retry-Age": "3600000"}))
+    time.sleep(1.5)
+    connection.sendall(build_write_head(BODY, "Idempotency-Key: bet\r\n") + BODY)
+    assert read_message(stream)[9:12] == b"200", "the idle time counts toward the age of the write"
