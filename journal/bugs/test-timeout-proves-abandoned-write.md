@@ -8,6 +8,7 @@ The run then had a proven `abandoned_write` beside the failed test.
 **Fix.** The finding is suspected if a test that may have sent the write fails between 1.2 s before its last attempt has ended and the end of that time.
 
 **Cost.** A write that is really abandoned is only suspected if its test fails at once. The failed test still fails the run, and its text has the finding.
+That does not hold if the runner retries the test, as Vitest does with `retry`. A model tester showed that such a run passes, and that release 0.5.0 fails it.
 `finding_has_its_requests_and_is_selected_by_key` had such a test, and now has a passed one.
 
 **Limit.** A test that its runner does not report still leaves the finding proven. `explore` ignores `abandoned_write` in every run whose command fails.

@@ -32,7 +32,7 @@ const RETRY_MARGIN_US: u64 = 2 * SECOND_US;
 const LOOP_ASSUMPTION: &str =
     ". This assumes that one loop sent them; if separate tasks did, give each its own Wildgate-Operation";
 
-/// The refusals of one request by one gateway, as long as each arrives within the `Retry-After` of the one before.
+/// The refusals of one request, as long as each arrives within the `Retry-After` of an earlier one.
 struct Sequence {
     connection: u64,
     /// The current period starts with a refusal, and ends with its `Retry-After`. A task that waits sends once in it.
@@ -42,8 +42,8 @@ struct Sequence {
     max_period_repeat_count: u32,
     first_retry_after_s: u32,
     repeat_count: u32,
-    /// Of the last `Retry-After`.
-    end_us: u64,
+    /// The end of each gateway's last `Retry-After`, which applies only to that gateway.
+    gateway_ends_us: HashMap<Node, u64>,
     /// Of the first attempt whose records are known.
     records_hash: Option<u64>,
     has_other_records: bool,
@@ -112,17 +112,12 @@ impl StormTable {
         }
         let connection = hash_value((exchange.node, exchange.request.connection));
         let end_us = time_us.saturating_add(u64::from(retry_after_s) * SECOND_US - TIMER_TOLERANCE_US);
-        // The requests of different operations are no repeats, and a `Retry-After` applies only to its own gateway.
-        let id = hash_value((
-            content_hash,
-            exchange.node,
-            (!is_keyed).then_some(connection),
-            &exchange.request.operation,
-        ));
+        // The requests of different operations are no repeats.
+        let id = hash_value((content_hash, (!is_keyed).then_some(connection), &exchange.request.operation));
         let records = exchange.list_records();
         let records_hash =
             (!records.is_empty()).then(|| hash_value(Vec::from_iter(records.iter().map(hash_purpose))));
-        let Some(sequence) = self.sequences.get_mut(&id).filter(|sequence| time_us < sequence.end_us) else {
+        let Some(sequence) = self.sequences.get_mut(&id).filter(|sequence| sequence.is_open(time_us)) else {
             let sequence = Sequence {
                 connection,
                 period_start_us: time_us,
@@ -131,7 +126,7 @@ impl StormTable {
                 max_period_repeat_count: 0,
                 first_retry_after_s: retry_after_s,
                 repeat_count: 0,
-                end_us,
+                gateway_ends_us: HashMap::from_iter([(exchange.node, end_us)]),
                 records_hash,
                 has_other_records: false,
                 storm_index: None,
@@ -139,9 +134,13 @@ impl StormTable {
             self.sequences.insert(id, sequence);
             return;
         };
-        sequence.end_us = end_us;
+        let previous_end_us = sequence.gateway_ends_us.insert(exchange.node, end_us);
         sequence.has_other_records |=
             records_hash.is_some_and(|hash| hash != *sequence.records_hash.get_or_insert(hash));
+        // A failover to a gateway without a pending `Retry-After` is no repeat.
+        if previous_end_us.is_none_or(|previous_end_us| time_us >= previous_end_us) {
+            return;
+        }
         if time_us >= sequence.period_end_us {
             (sequence.connection, sequence.period_repeat_count) = (connection, 0);
             (sequence.period_start_us, sequence.period_end_us) = (time_us, end_us);
@@ -180,7 +179,7 @@ impl StormTable {
     }
 
     pub fn expire_periods(&mut self, now_us: u64) {
-        self.sequences.retain(|_, sequence| now_us < sequence.end_us);
+        self.sequences.retain(|_, sequence| sequence.is_open(now_us));
         self.indexes.retain(|_, indexes| {
             indexes.retain(|index| {
                 now_us < self.storms[*index].compute_answer_deadline().saturating_add(super::RETRY_PERIOD_US)
@@ -232,6 +231,12 @@ impl StormTable {
 
     pub fn count_items(&self) -> usize {
         self.sequences.len() + self.storms.len()
+    }
+}
+
+impl Sequence {
+    fn is_open(&self, time_us: u64) -> bool {
+        self.gateway_ends_us.values().any(|end_us| time_us < *end_us)
     }
 }
 

@@ -55,7 +55,7 @@ fn loop_is_proven_unless_two_tasks_could_send_its_attempts() {
 
 #[test]
 fn failover_is_a_storm_only_if_it_ignores_the_retry_after_of_one_gateway() {
-    for (interval_ms, round_ms, expected_count) in [(150, 1_200, 0), (10, 30, 3)] {
+    for (interval_ms, round_ms, expected_count) in [(150, 1_200, 0), (10, 30, 1)] {
         let mut trace = Trace::new();
         for _ in 0..10 {
             for index in 0..3 {
@@ -72,6 +72,27 @@ fn failover_is_a_storm_only_if_it_ignores_the_retry_after_of_one_gateway() {
             trace.exit_app(),
             vec![(Proven, RetryStorm, vec![]); expected_count],
             "round_ms={round_ms}"
+        );
+    }
+}
+
+#[test]
+fn repeats_of_a_loop_on_several_gateways_add_up() {
+    for (gateway_count, interval_ms) in [(2, 100), (2, 300), (3, 50), (3, 300)] {
+        let mut trace = Trace::new();
+        // The first attempt on each gateway is no repeat.
+        for index in 0..gateway_count + 8 {
+            trace.node = Node::Gateway(index % gateway_count);
+            let sent = send_attempt(&mut trace, true);
+            trace.refuse_request(sent, 1);
+            trace.advance_time(interval_ms);
+        }
+        let sent = send_attempt(&mut trace, true);
+        trace.answer_request(sent, None);
+        assert_eq!(
+            trace.exit_app(),
+            list_storm(Some(Proven)),
+            "gateway_count={gateway_count}, interval_ms={interval_ms}"
         );
     }
 }
