@@ -6,6 +6,10 @@
 - **Cause:** The comparison of the logs used heights and ranks, so a longer foreign log was not behind. Hashes counted only on a machine with more than `f` validators.
 - **Fix:** A copy states its committed height, and each machine answers with its block at that height, or with its last one if that is lower. If the copy has another block there, it exits before any node starts.
   The others' last blocks alone would miss a foreign log that is shorter than theirs.
+- **Second trigger:** The machine's original directory was put back after its replacement, or after its backup had run. It is no copy, so the first fix missed it, as the model tester `rlaunch` confirmed.
+  Now an original makes one attempt at each start, with the first validator's log of each machine. A waiting copy gives no answer, since the intact originals would otherwise exit with it.
 - **Cost:** A copy opens its logs once more at its start and per attempt, and each other machine once per height that it is asked for. Copies of two histories that wait for each other both exit.
-- **Limits:** A machine without validators makes no comparison, so wipe the gateway of such a backup. Neither does the snapshot of a file system, which looks like the original.
+  At the start of an original, each machine opens one log. Its nodes start up to 2 s later while another machine is unreachable.
+- **Limits:** A machine without validators makes no comparison, so wipe the gateway of such a backup. An original or the snapshot of a file system is not compared
+  with a machine that is unreachable at its start, and a first validator that has been down since before the backup shows no difference.
 - **Test:** `test_backup_of_an_undone_history_is_refused`.

@@ -207,8 +207,9 @@ def test_each_stop_gives_the_stored_plan_a_later_second(create_cluster):
 
 
 @pytest.mark.parametrize("longer_history", ["backup", "network"])
-@pytest.mark.parametrize("machine_index", [0, 3])
-def test_backup_of_an_undone_history_is_refused(create_cluster, machine_index, longer_history):
+@pytest.mark.parametrize(("machine_index", "is_original"), [(0, False), (3, False), (0, True), (3, True)])
+def test_backup_of_an_undone_history_is_refused(create_cluster, machine_index, is_original, longer_history):
+    """With `is_original`, the directory was only renamed, and so is no copy."""
     cluster = start_with_backups(create_cluster, 4)
     machine = cluster.machines[machine_index]
 
@@ -224,14 +225,19 @@ def test_backup_of_an_undone_history_is_refused(create_cluster, machine_index, l
         return height, values
 
     height, _ = extend_history("undone", 100 if longer_history == "backup" else 0)
-    later_backup = shutil.copytree(machine.directory, machine.directory.with_suffix(".later"))
+    later_backup = machine.directory.with_suffix(".later")
+    if is_original:
+        machine.directory.rename(later_backup)
+        machine.directory.mkdir()
+    else:
+        shutil.copytree(machine.directory, later_backup)
     restore_backups(cluster.machines)
     _, values = extend_history("new", height + 40 if longer_history == "network" else 0)
     shutil.rmtree(machine.directory)
     later_backup.rename(machine.directory)
     cluster.start_machines([other for other in cluster.machines if other is not machine])
     machine.boot_machine()
-    assert wait_until(lambda: is_refused(machine, "another history"), 60)
+    assert wait_until(lambda: is_refused(machine, "another history than machine"), 60)
 
     machine.kill_processes()
     cluster.install_fresh_copy(machine)

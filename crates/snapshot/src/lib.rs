@@ -24,7 +24,10 @@ pub use chain::FullBlock;
 pub use file_chain::write_snapshot;
 pub use leaked_rounds::{lacks_round_files, list_drawn_rounds, store_drawn_rounds};
 pub use log_coverage::LogCoverage;
-pub use log_summary::{LogPosition, LogSummary, read_committed_hashes, read_intact_coverage, summarize_logs};
+pub use log_summary::{
+    LogPosition, LogSummary, read_committed_hashes, read_first_log_commit, read_intact_coverage,
+    summarize_logs,
+};
 pub use restore::{init_from_snapshot, restore_machines, restore_network};
 pub use stored_floor::prepare_floor;
 pub use stored_logs::{check_copy, check_resume};

@@ -9,7 +9,7 @@ use wildgate_directory::data_dir::DataDir;
 use wildgate_directory::role::Role;
 use wildgate_scenario::Scenario;
 use wildgate_storage::LogChain;
-use wildgate_types::{Digest, Height, History, Peer, Rank};
+use wildgate_types::{Committee, Digest, Height, History, Peer, Rank};
 
 use crate::log_coverage::LogCoverage;
 use crate::node_log::NodeLog;
@@ -80,6 +80,21 @@ pub fn read_committed_hashes(
         let heights = heights.iter().map(|height| max_height.min(*height));
         Ok(heights.filter(|height| *height > Height(0)).filter_map(read_hash).collect())
     })
+}
+
+/// The highest committed block up to `max_height` in the first validator's log of `data_dir`. It opens no other log.
+pub fn read_first_log_commit(
+    data_dir: &DataDir,
+    scenario: &Scenario,
+    max_height: Height,
+) -> Result<Option<(Height, Digest)>> {
+    let committee = Committee::new(data_dir.read_genesis()?)?;
+    let open_log = |validator| NodeLog::open_log(&committee, data_dir, validator).transpose();
+    let Some(log) = scenario.list_identities(Role::Validator).find_map(open_log) else { return Ok(None) };
+    let chain = LogChain::new(&committee, log?.reader);
+    let height = chain.get_height().min(max_height);
+    let block = (height > Height(0)).then(|| chain.read_block(height)).flatten();
+    Ok(block.map(|block| (height, block.compute_hash())))
 }
 
 /// Reads every sealed segment. The result holds until a node starts, which may repair them.

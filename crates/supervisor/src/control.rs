@@ -25,6 +25,7 @@ use wildgate_directory::working_directory::expand_working_directory;
 
 use crate::attribution::{list_faults, report_test};
 use crate::audit_lease::create_audit_lease_routes;
+use crate::common_history::COMMIT_PATH;
 use crate::controller::{create_protocol_routes, forward_to_controller};
 use crate::dashboard::create_dashboard_routes;
 use crate::failure_logs::list_failure_logs;
@@ -87,6 +88,9 @@ fn create_machine_routes() -> Router<Arc<Supervisor>> {
     let get_log_evidence = async move |State(supervisor): SupervisorExtractor, Query(query)| {
         supervisor.read_log_evidence(query).await.map(Json).map_err(convert_error)
     };
+    let get_commit = async move |State(supervisor): SupervisorExtractor, Query(query)| {
+        Json(supervisor.answer_commit_query(query).await)
+    };
     let list_drawn_rounds = async move |State(supervisor): SupervisorExtractor| {
         Json(supervisor.state.lock().history.drawn_rounds.clone())
     };
@@ -101,6 +105,7 @@ fn create_machine_routes() -> Router<Arc<Supervisor>> {
         .route("/v1/machine/gateways", post(adopt_gateway))
         .route(CONFIRMATIONS_PATH, get(list_confirmations))
         .route(crate::restored_machine::LOG_EVIDENCE_PATH, get(get_log_evidence))
+        .route(COMMIT_PATH, get(get_commit))
         .route(crate::legacy_leaks::DRAWN_ROUNDS_PATH, get(list_drawn_rounds))
         .route(MACHINE_TRACE_PATH, post(get_machine_trace))
         .route(FAILURE_LOGS_PATH, get(list_failure_logs))

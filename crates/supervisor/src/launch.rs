@@ -333,10 +333,13 @@ impl Supervisor {
                 .with_context(|| format!("cannot write {}", previous_path.display()))?;
         }
         let fsync = tokio::task::spawn_blocking(move || check_and_fsync_files(&data_dir, is_generated));
-        if is_spread {
-            self.compare_logs().await?;
-        }
-        self.join_network(election_delay).await?;
+        let join_network = async {
+            if is_spread {
+                self.compare_logs().await?;
+            }
+            self.join_network(election_delay).await
+        };
+        tokio::try_join!(self.check_original_history(), join_network)?;
         if is_spread {
             self.apply_plan().await?;
         }

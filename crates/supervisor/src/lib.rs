@@ -9,6 +9,7 @@
 mod app_activity;
 mod attribution;
 mod audit_lease;
+mod common_history;
 mod control;
 mod controller;
 mod dashboard;

@@ -279,6 +279,7 @@ impl Supervisor {
         let may_start = state.replica.has_plan()
             && state.history.is_replacement.is_some()
             && state.comparison.pending.is_none()
+            && !state.comparison.awaits_commits
             && *self.phase.borrow() < LifecyclePhase::Stopping;
         let mut history = state.build_history(&state.plan);
         history.was_ready |= state.plan.ready_clock_ms.is_some();

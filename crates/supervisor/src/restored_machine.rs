@@ -36,7 +36,7 @@ use crate::Supervisor;
 use crate::controller::compute_heartbeat_interval;
 
 pub(crate) const LOG_EVIDENCE_PATH: &str = "/v1/machine/log-evidence";
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const REMEDY: &str =
     "restore every machine from its backup of the same stop, or use --from SNAPSHOT for a new network";
 
@@ -78,6 +78,8 @@ enum Decision {
 pub(crate) struct LogComparison {
     /// Why no node may start yet.
     pub pending: Option<String>,
+    /// Whether the nodes of an original directory wait for `check_original_history`.
+    pub awaits_commits: bool,
     start_time: Instant,
     /// That of a copy, until its nodes start.
     intact_coverage: Option<Vec<LogCoverage>>,
@@ -101,9 +103,8 @@ fn exceeds_fault_limit(settings: &Settings) -> bool {
 
 impl LogComparison {
     pub fn new(data_dir: &DataDir, settings: &Settings, history: &MachineHistory) -> Self {
-        let is_needed = settings.placement.hosts.len() > 1
-            && !history.started_nodes.is_empty()
-            && (history.awaits_confirmations || exceeds_fault_limit(settings));
+        let is_resumed_machine = settings.placement.hosts.len() > 1 && !history.started_nodes.is_empty();
+        let is_needed = is_resumed_machine && (history.awaits_confirmations || exceeds_fault_limit(settings));
         let pending = is_needed.then(|| "comparing its log with the other machines".to_owned());
         let (mut intact_coverage, mut committed_height) = (None, Height(0));
         if is_needed && history.awaits_confirmations {
@@ -115,6 +116,7 @@ impl LogComparison {
         let (summary, common_commits) = Default::default();
         Self {
             pending,
+            awaits_commits: is_resumed_machine && !history.awaits_confirmations,
             intact_coverage,
             start_time: Instant::now(),
             summary,
