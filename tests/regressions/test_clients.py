@@ -15,7 +15,7 @@ import pytest
 
 import wildgate
 from harness.conditions import repeat_in_background, require_setup, wait_until
-from harness.connections import build_response, forward_request, run_proxy, run_slow_proxy
+from harness.connections import build_internal_error, build_response, forward_request, run_proxy, run_slow_proxy
 from harness.processes import (
     BINARY,
     REPOSITORY,
@@ -65,7 +65,7 @@ def test_api_error_after_unknown_attempt(start_network, language):
 
 
 def test_api_error_after_status_500(network, language):
-    replacements = [build_response(500)]
+    replacements = [build_internal_error()]
 
     def replace_first_response(request):
         response = forward_request(network.get_url(), request)

@@ -12,6 +12,7 @@ import pytest
 
 import wildgate
 from harness.connections import (
+    build_internal_error,
     build_response,
     build_write_head,
     format_headers,
@@ -114,12 +115,12 @@ def test_connection_cut_at_every_byte(network, submit_values, later_handlers, ex
 def test_replaced_response_is_an_unknown_outcome(network, submit_values):
     receipt = {"first_position": 0, "record_count": 1, "height": 1}
     bodies = [None, [], {"status": "ok"}, receipt | {"record_count": 2}, receipt | {"first_position": "0"}]
-    responses = [(500, ""), (200, ""), (200, "<html>"), *((200, json.dumps(body)) for body in bodies)]
+    texts = ["", "<html>", *map(json.dumps, bodies)]
+    responses = [build_internal_error(), *(build_response(200, body=text) for text in texts)]
 
     def replace_response(request, index):
         forward_request(network.get_url(), request)
-        status, body = responses[index]
-        return build_response(status, body=body)
+        return responses[index]
 
     with run_write_proxy(network, replace_response) as url:
         assert submit_values(url, len(responses)) == ["unknown"] * len(responses)
@@ -193,7 +194,7 @@ def test_clients_classify_each_refusal_of_the_gateway(start_network, submit_valu
 def test_submit_resumes_a_long_input_at_its_unresolved_request(network):
     def lose_later_receipt(request, value):
         response = forward_request(network.get_url(), request)
-        return build_response(500) if value > 0 else response
+        return build_internal_error() if value > 0 else response
 
     text = "".join(json.dumps({"kind": "bet", "key": "x" * 1000, "data": value}) + "\n\n" for value in range(9_000))
     options, failure_count = [], 0

@@ -64,6 +64,11 @@ def build_write_head(body, headers=""):
     return f"POST /v1/records HTTP/1.1\r\nHost: localhost\r\n{headers}Content-Length: {len(body)}\r\n\r\n".encode()
 
 
+def build_internal_error():
+    """A gateway's own 500, which a client does not retry."""
+    return build_response(500, body='{"title": "Internal Server Error", "status": 500, "detail": "failed"}')
+
+
 def build_response(status, headers="", body=""):
     return f"HTTP/1.1 {status} Status\r\n{headers}Content-Length: {len(body)}\r\n\r\n{body}".encode()
 
