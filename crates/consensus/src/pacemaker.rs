@@ -45,6 +45,7 @@ pub(crate) struct Pacemaker {
     forced_cause: Option<TimeoutCause>,
     own_signature: Option<Volatile<BlsSignature>>,
     has_timed_out: bool,
+    is_timeout_sent_to_producer: bool,
     /// Of the timeout certificate that started the view; `None` before its check.
     is_certificate_forged: Option<bool>,
     timeouts: Option<ShareCollector>,
@@ -167,6 +168,12 @@ impl Pacemaker {
             self.insert_timeout(context, context.index, *signature.get_local());
             self.rotation_index = 0;
             effects.report_event(Event::TimedOut { view: context.view, cause });
+        }
+        // A restarted leader can resign before any producer has connected.
+        if is_overdue
+            && first_producer.is_some()
+            && !std::mem::replace(&mut self.is_timeout_sent_to_producer, true)
+        {
             effects.send_after_fsync(first_producer, build_message());
         }
         if self.has_proposal && !is_overdue {

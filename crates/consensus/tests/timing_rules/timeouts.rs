@@ -125,6 +125,17 @@ fn leader_that_cannot_vote_resigns_to_a_producer_at_once() {
 }
 
 #[test]
+fn leader_that_resigned_without_a_producer_tells_the_first_that_connects_once() {
+    let mut fixture = Fixture::new(Setup { is_first_start: false, ..Setup::new(10, 1) });
+    fixture.deliver_timeout_certificate(3, true);
+    assert_eq!(fixture.find_timeout_cause(), Some(TimeoutCause::LeaderResigned));
+    fixture.handle_input(Input::Connected(PRODUCER));
+    assert_eq!(list_recipients(&fixture, "timeout"), [[PRODUCER]]);
+    fixture.run_for(3 * SECOND);
+    assert!(list_recipients(&fixture, "timeout")[1..].iter().all(|list| !list.contains(&PRODUCER)));
+}
+
+#[test]
 fn any_validator_forms_the_certificate_despite_an_invalid_share_and_tells_the_new_leader() {
     let mut fixture = start_voter(10, 5);
     let signature = fixture.sign_vote(2, fixture.certificate.vote).signature;
