@@ -360,3 +360,12 @@ def test_next_holder_resolves_a_draw_that_the_failed_one_has_left_without_a_cuto
     network.save_records([build_bet("takeover")], "takeover", index=1)
     # Any gateway would take it over after 20 rounds, which are 60 s.
     assert wait_until(lambda: network.get_draw(position, index=1)["status"] == "ready", 30)
+
+
+@pytest.mark.parametrize(("path", "body"), [("/v1/forced-draws", {"key": "spin", "outcome": [1]}), ("/v1/rounds", {})])
+def test_control_request_avoids_a_paused_gateway(start_network, path, body):
+    """A request that gateway 1 has forwarded to the paused holder gets 504 at the takeover, and is repeated."""
+    network = start_network('gateways = 2\nbeacon_mode = "on_demand"\nallow_forced_draws = true')
+    wait_for_gateways(network)
+    with pause_gateway(network, 0):
+        assert wait_until(lambda: network.call_control(path, body).status == 200, 45)

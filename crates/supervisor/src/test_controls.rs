@@ -21,6 +21,8 @@ use crate::Supervisor;
 const HEIGHT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A gateway that is further behind does not answer, or is not ready and catches up before it takes a draw.
 const HEIGHT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A gateway that is only slower than this loses nothing but its precedence.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) fn create_test_control_routes() -> Router<Arc<Supervisor>> {
     Router::new().route(ROUNDS_PATH, post(advance_round)).route(FORCED_DRAWS_PATH, post(force_draw))
@@ -55,8 +57,22 @@ impl Supervisor {
         gateways.into_iter().map(|gateway| gateway.url).collect()
     }
 
+    /// The first one that answers, or else the first one. A stopped process counts as running, and a request that
+    /// it has received cannot be repeated through another gateway, since both could be saved.
+    async fn select_gateway_url(&self) -> Option<String> {
+        let urls = self.list_running_gateway_urls();
+        if urls.len() > 1 {
+            for url in &urls {
+                if self.http.get(format!("{url}/readyz")).timeout(PROBE_TIMEOUT).send().await.is_ok() {
+                    return Some(url.clone());
+                }
+            }
+        }
+        urls.into_iter().next()
+    }
+
     async fn post_to_gateway<T: DeserializeOwned>(&self, path: &str, body: Bytes) -> Result<T, Problem> {
-        let url = self.list_running_gateway_urls().into_iter().next();
+        let url = self.select_gateway_url().await;
         let url = url.ok_or_else(|| Problem::create_unavailable("no gateway is running"))?;
         let convert_error = |error| {
             Problem::new(
