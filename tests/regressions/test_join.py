@@ -16,7 +16,7 @@ from harness.conditions import require_setup, wait_until
 from harness.fleet import TOKEN_VARIABLE, Fleet, format_loopback_host, get_unpassed_verdicts, wait_for_exits
 from harness.namespaces import BRIDGE_ADDRESSES
 from harness.network import Network
-from harness.processes import BINARY, is_running, run_process, run_tool, send_signal
+from harness.processes import BINARY, has_live_thread, is_running, run_process, run_tool, send_signal
 from harness.records import BET
 
 
@@ -289,7 +289,9 @@ def test_failed_supervisor_ends_its_join(fleet):
         [json.loads((fleet.get_machine_directory(3) / "network.json").read_text())["supervisor_pid"]], signal.SIGKILL
     )
     assert_failure(machines[3], "the supervisor exited")
-    assert not any(map(is_running, pids))
+    # The nodes are orphans, so `join` can wait only for their lock, which the kernel frees during their exit.
+    assert not any(map(has_live_thread, pids))
+    assert wait_for_exits(pids)
     fleet.join_machine(3).wait_for_message("has started")
     network.save_values([0])
     network.assert_command("status", "--wait", "60s")

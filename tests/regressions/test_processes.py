@@ -9,6 +9,7 @@ import re
 import select
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import termios
@@ -18,6 +19,7 @@ import pytest
 
 import wildgate
 from harness.conditions import require_setup, wait_until
+from harness.connections import parse_address
 from harness.disks import mount_fuse
 from harness.processes import BINARY, is_running, kill_at_exit, run_process, send_signal, start_process
 from harness.records import build_bet
@@ -250,3 +252,21 @@ def test_only_a_detached_network_leaves_the_session_of_its_launcher(network):
     )
     assert "same True False" in run_process(*RUN_COMMAND, sys.executable, "-c", script).stdout
     assert os.getsid(network.get_pid("validators")) != os.getsid(0)
+
+
+@pytest.mark.open_bug("a port is still bound", is_intermittent=True)
+def test_ports_of_a_killed_network_are_free_once_its_lock_is(network):
+    """`down`, `join` and the next launch take the free lock for the end of the nodes."""
+    for _ in range(20):
+        addresses = [parse_address(node["url"]) for node in network.descriptor["validators"]]
+        with (network.directory / "supervisor.lock").open() as lock_file:
+            send_signal([network.descriptor["supervisor_pid"]], signal.SIGKILL)
+            fcntl.flock(lock_file, fcntl.LOCK_SH)
+            for address in addresses:
+                with socket.socket() as probe:
+                    probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                    try:
+                        probe.bind(address)
+                    except OSError as error:
+                        raise AssertionError(f"a port is still bound: {address}") from error
+        network.start_nodes()

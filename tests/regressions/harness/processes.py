@@ -15,7 +15,8 @@ from harness.conditions import require_setup, wait_until
 REPOSITORY = Path(__file__).resolve().parents[3]
 BINARY = Path(os.environ.get("WILDGATE_BINARY", REPOSITORY / "target/release/wildgate")).resolve()
 # In the result of `read_stat_fields`.
-THREAD_COUNT_INDEX, START_TIME_INDEX = 17, 19
+FLAGS_INDEX, THREAD_COUNT_INDEX, START_TIME_INDEX = 6, 17, 19
+PF_EXITING = 4
 
 
 class ProcessId(int):
@@ -89,6 +90,15 @@ def is_running(pid):
     """The main thread can be a zombie while other threads still hold the sockets and locks."""
     fields = read_stat_fields(pid)
     return bool(fields) and (fields[0] != "Z" or int(fields[THREAD_COUNT_INDEX]) > 1)
+
+
+def has_live_thread(pid: int) -> bool:
+    """Whether a thread can still run user code. The kernel frees a process's locks before `is_running` turns false."""
+    with contextlib.suppress(OSError):
+        thread_paths = list(Path(f"/proc/{pid}/task").iterdir()) if read_stat_fields(pid) else []
+        thread_fields = (read_stat_fields(f"{pid}/task/{path.name}") for path in thread_paths)
+        return any(fields and not int(fields[FLAGS_INDEX]) & PF_EXITING for fields in thread_fields)
+    return False
 
 
 def list_process_tree(root_pid):
