@@ -21,3 +21,4 @@ The builds alternated three times. The machines' traffic went through tunnels, a
 | With the fix | 200 each | 800 each | 0 | 0.47, 0.43, 0.44 s | 2.6, 3.1, 1.9 s |
 
 Without the fault, the median was 0.39 to 0.51 s and the p99 0.74 to 0.87 s. So the count is exact and the median is unchanged, but the writes that lose the race for a turn are still delayed.
+`test_requests_beyond_the_count_do_not_wait_on_two_gateways` is expected to fail.

@@ -18,4 +18,4 @@
 - **Tests:** `test_launch_needs_one_intact_copy_of_each_segment`, and the damaged cases of `test_backups_without_segments_are_refused`.
 - **Open:** Damage from before the stop or from the disk itself changes no time that a launch can use, so only a read of the whole log would show it.
   Damage in place on several machines stays too: a machine with at most `f` validators has to start while others are down, and those may have the only intact copy. A quorum thus runs before the loss can be known.
-  The expected failure is `test_machines_whose_segments_are_all_damaged_are_refused`.
+  The expected failures are `test_launch_is_refused_after_segments_were_damaged_while_the_network_ran` and `test_machines_whose_segments_are_all_damaged_are_refused`.

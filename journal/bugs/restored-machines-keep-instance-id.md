@@ -12,4 +12,5 @@
   A gateway or a validator is now restarted when the name changes (`test_machine_that_outlasts_its_launch_names_the_next_one`).
 - **Cost:** After a resume on several machines, the header is longer than `instance_id`. An iterator that has had no response for 32 launches gets 421.
 - **Limits:** A request with only the id of `network.json` still reaches the restored network. Backups that were taken while the other machines continued the launch know that launch, so its later records are undone without a 421.
+  `test_iterator_gets_421_after_a_restore_of_backups_from_its_own_launch` is expected to fail.
 - **Tests:** `test_iterator_gets_421_only_if_a_restore_has_undone_its_launch`, `test_each_stop_gives_the_stored_plan_a_later_second` and `resumes_are_bounded_and_a_restored_state_lacks_the_later_ones`.

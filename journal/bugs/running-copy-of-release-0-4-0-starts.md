@@ -8,3 +8,4 @@
 - **Cost:** A directory of 0.4.0 that was moved after a power loss needs `--from`, as those of later releases do.
 - **Open:** Releases up to 0.3.0, and machines of 0.4.0, whose backups could then not be restored at all. A restore that skips either file also starts. See [the argument](../launch-evidence.md#what-remains).
 - **Tests:** `test_running_copy_of_release_0_4_0_is_refused` and `test_network_of_release_0_4_0_resumes_after_a_power_loss`. The binary of 0.4.0 gave the same results for a running copy and for a copy after a kill.
+  `test_running_copy_of_earlier_release_is_refused` and `test_running_copies_of_machines_of_release_0_4_0_are_refused` are expected to fail.

@@ -30,6 +30,16 @@ def test_request_beyond_the_count_does_not_wait_for_the_controller(cluster, faul
     assert [request.result().status for request in waiting] == [selected_status] * 3
 
 
+@pytest.mark.open_bug("a request beyond the count waits")
+def test_requests_beyond_the_count_do_not_wait_on_two_gateways(cluster):
+    require_setup(wait_until(lambda: cluster.call_node("/v1/records", index=1).status == 200, 60), "no read")
+    cluster.inject_fault("refuse_read", count=2)
+    with ThreadPoolExecutor(4) as executor, cluster.pause_supervisors():
+        requests = [executor.submit(cluster.call_node, "/v1/records", index=index) for index in (0, 0, 1, 1)]
+        finished, _ = wait(requests, timeout=2)
+    assert [request.result().status for request in finished] == [200, 200], "a request beyond the count waits"
+
+
 def test_retry_does_not_overtake_an_attempt_that_waits_for_its_turn(cluster):
     cluster.inject_fault("refuse_write", count=1, retry_window="100s")
     with ThreadPoolExecutor(2) as executor, cluster.pause_supervisors():

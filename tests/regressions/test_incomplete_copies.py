@@ -170,6 +170,16 @@ def test_launch_needs_one_intact_copy_of_each_segment(start_network, create_netw
     assert network.read_values() == values
 
 
+@pytest.mark.open_bug("the launch was not refused")
+def test_launch_is_refused_after_segments_were_damaged_while_the_network_ran(start_network):
+    network = start_network('[tuning]\nsegment_size = "256KiB"')
+    seal_first_segment(network)
+    for path in network.directory.glob("*/*/0000000001-*.data"):
+        damage_bodies(path)
+    network.require_command("down")
+    assert_launch_is_refused(network, "too few nodes have the sealed block or records")
+
+
 def test_failed_launch_drops_restore_warning(network, create_network):
     copy, restored = create_network("copy"), create_network("restored")
     network.save_values(range(5))

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from harness.conditions import wait_until
+from harness.conditions import require_setup, wait_until
 from harness.fleet import TOKEN_VARIABLE, Fleet
 from harness.network import Network
 from harness.processes import BINARY, REPOSITORY, run_process
@@ -74,6 +74,19 @@ def test_directories_of_init_resume(stack, tmp_path, fixture):
 
 
 @pytest.mark.needs("root")
+@pytest.mark.open_bug("every copy was started")
+def test_running_copies_of_machines_of_release_0_4_0_are_refused(stack, tmp_path):
+    """Only the pids distinguish the fixture from copies of its running machines."""
+    network = Network(shutil.copytree(FIXTURES / "release-0.4.0/init/data", tmp_path / "data"))
+    for host in HOSTS:
+        stack.callback(Network(network.directory / host).run_command, "down", "--local")
+        path = network.directory / host / "network.json"
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"supervisor_pid": 1}))
+    exit_codes = [network.run_command("up", "--detach", "--host", host).returncode for host in HOSTS]
+    assert 1 in exit_codes, "every copy was started"
+
+
+@pytest.mark.needs("root")
 def test_directories_of_join_resume(stack, tmp_path):
     directory = shutil.copytree(FIXTURES / JOIN_FIXTURE, tmp_path / "fixture")
     fleet = Fleet(stack, tmp_path)
@@ -118,3 +131,13 @@ def test_unsigned_checkpoint_is_read_whole_but_inconclusive():
     assert report["record_count"] == sum(json.loads(line)["type"] == "record" for line in lines) > 0
     unproven = [promise["promise"] for promise in report["promises"] if promise["verdict"] != "passed"]
     assert (result.returncode, unproven) == (2, ["beacon", "leaders", "draws"])
+
+
+@pytest.mark.open_bug("the retry has no receipt")
+def test_retry_of_a_write_with_the_reserved_kind_gets_its_receipt(create_network):
+    network, records = create_network(), [{"kind": "wildgate.undecodable", "data": 1}]
+    shutil.copytree(FIXTURES / "version-1/reserved-kind/data", network.directory)
+    network.start_nodes()
+    require_setup(network.read_values() == [1], "the fixture lacks its record")
+    response = network.write_records(records, "reserved")
+    assert response.status == 200, f"the retry has no receipt: {response}"

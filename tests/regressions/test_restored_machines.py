@@ -322,3 +322,75 @@ def test_backups_without_segments_are_refused(start_cluster, extension, is_damag
     cluster.start_machines(cluster.machines)
     cluster.retry_write([build_bet(0)], timeout_s=90).require_body()
     assert cluster.read_values() == [*values, 0]
+
+
+def start_with_gateway_machines(create_cluster):
+    """The first of three machines has the validators, and each other one a gateway."""
+    cluster = create_cluster(3, has_namespaces=False)
+    hosts = ",".join(machine.name for machine in cluster.machines[1:])
+    cluster.init_network(
+        "validators = 4\ngateways = 2", "--gateway-hosts", hosts, validator_machines=cluster.machines[:1]
+    )
+    cluster.start_machines(cluster.machines)
+    cluster.wait_for_ready()
+    cluster.retry_write([build_bet(0)]).require_body()
+    return cluster
+
+
+@pytest.mark.parametrize("longer_history", ["backup", "network"])
+def test_gateway_machine_of_an_undone_history_serves_no_record(create_cluster, longer_history):
+    cluster = start_with_gateway_machines(create_cluster)
+    *others, machine = cluster.machines
+    stop_machines(cluster.machines)
+    create_backups(cluster.machines)
+
+    def extend_history(value, min_height):
+        """Returns the height of the last record."""
+        cluster.start_machines(cluster.machines)
+        cluster.wait_for_ready()
+        while (height := cluster.retry_write([build_bet(value)]).require_body()["height"]) < min_height:
+            pass
+        cluster.wait_for_height(height, "gateways", [1])
+        stop_machines(cluster.machines)
+        return height
+
+    height = extend_history("undone", 100 if longer_history == "backup" else 0)
+    later_backup = shutil.copytree(machine.directory, machine.directory.with_suffix(".later"))
+    restore_backups(cluster.machines)
+    extend_history("new", height + 40 if longer_history == "network" else 0)
+    shutil.rmtree(machine.directory)
+    later_backup.rename(machine.directory)
+    cluster.start_machines(others)
+    machine.boot_machine()
+
+    def has_failed():
+        assert cluster.call_node("/v1/records", index=1, timeout_s=2).status != 200
+        return is_refused(machine, "another history")
+
+    assert wait_until(has_failed, 60)
+    assert cluster.retry_write(timeout_s=90).status == 200
+    assert cluster.list_lost_validators() == []
+
+
+@pytest.mark.open_bug("the stream has skipped")
+def test_iterator_gets_421_after_a_restore_of_backups_from_its_own_launch(create_cluster):
+    """The machines stop for their backups in turn, so the launch continues. That with the validators is last."""
+    cluster = start_with_gateway_machines(create_cluster)
+    for machine in reversed(cluster.machines):
+        stop_machines([machine])
+        create_backups([machine])
+        cluster.start_machines([machine])
+        machine.wait_for_majority()
+        cluster.wait_for_ready()
+    cluster.retry_write([build_bet(1)]).require_body()
+    records = wildgate.Client(cluster.get_url()).follow_records()
+    require_setup([next(records)["data"] for _ in range(2)] == [0, 1], "the stream has other records")
+    stop_machines(cluster.machines)
+    restore_backups(cluster.machines)
+    cluster.start_machines(cluster.machines)
+    cluster.wait_for_ready()
+    cluster.retry_write([build_bet(2), build_bet(3)]).require_body()
+    record = None
+    with contextlib.suppress(wildgate.ApiError):
+        record = next(records)
+    assert record is None, f"the stream has skipped to {record}"
