@@ -10,6 +10,7 @@
   Now an original makes one attempt at each start, with the first validator's log of each machine. A waiting copy gives no answer, since the intact originals would otherwise exit with it.
 - **Cost:** A copy opens its logs once more at its start and per attempt, and each other machine once per height that it is asked for. Copies of two histories that wait for each other both exit.
   At the start of an original, each machine opens one log. Its nodes start up to 2 s later while another machine is unreachable.
-- **Limits:** A machine without validators makes no comparison, so wipe the gateway of such a backup. An original or the snapshot of a file system is not compared
+- **Limits:** A machine without validators makes no comparison, but its gateway serves no read and fails with the cause. An original or the snapshot of a file system is not compared
   with a machine that is unreachable at its start, and a first validator that has been down since before the backup shows no difference.
-- **Test:** `test_backup_of_an_undone_history_is_refused`.
+- **Tests:** `test_backup_of_an_undone_history_is_refused` and `test_gateway_machine_of_an_undone_history_serves_no_record`.
+  `test_original_of_an_undone_history_is_refused_after_an_isolated_start` is expected to fail, intermittently.

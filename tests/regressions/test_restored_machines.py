@@ -394,3 +394,32 @@ def test_iterator_gets_421_after_a_restore_of_backups_from_its_own_launch(create
     with contextlib.suppress(wildgate.ApiError):
         record = next(records)
     assert record is None, f"the stream has skipped to {record}"
+
+
+@pytest.mark.open_bug("the machine was not refused", is_intermittent=True)
+def test_original_of_an_undone_history_is_refused_after_an_isolated_start(stack, create_cluster):
+    cluster = start_with_backups(create_cluster, 4)
+    *others, machine = cluster.machines
+
+    def extend_history(value):
+        cluster.start_machines(cluster.machines)
+        cluster.wait_for_ready()
+        cluster.wait_for_height(cluster.save_values([value])[0]["height"], "validators", range(4))
+        stop_machines(cluster.machines)
+
+    extend_history("undone")
+    original = machine.directory.rename(machine.directory.with_suffix(".original"))
+    machine.directory.mkdir()
+    restore_backups(cluster.machines)
+    extend_history("new")
+    shutil.rmtree(machine.directory)
+    original.rename(machine.directory)
+    cluster.start_machines(others)
+    cluster.retry_write(timeout_s=90).require_body()
+    pids = [pid for other in others for pid in other.signal_processes(signal.SIGSTOP)]
+    stack.callback(send_signal, pids, signal.SIGCONT)
+    cluster.start_machines([machine])
+    # No interface shows the end of its one attempt, which has a timeout of 2 s.
+    time.sleep(5)
+    send_signal(pids, signal.SIGCONT)
+    assert wait_until(lambda: is_refused(machine, "another history than machine"), 5), "the machine was not refused"
