@@ -6,7 +6,7 @@
 #   docker compose --file examples/compose/compose.yaml down --volumes
 services:
   wildgate:
-    image: localhost/wildgate:0.5.0
+    image: localhost/wildgate:0.6.0
     pull_policy: never
     command:
       - up

@@ -43,7 +43,7 @@ spec:
       containers:
         - name: join
           # Push the image from `scripts/package` to your registry.
-          image: localhost/wildgate:0.5.0
+          image: localhost/wildgate:0.6.0
           args:
             - join
             - --rendezvous=run.wildgate:7399
@@ -92,7 +92,7 @@ spec:
       containers:
         - name: run
           # Replace it with an image that has your tests and the same release of `wildgate`.
-          image: localhost/wildgate:0.5.0
+          image: localhost/wildgate:0.6.0
           command:
             - wildgate
             - run
