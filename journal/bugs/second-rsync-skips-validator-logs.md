@@ -25,7 +25,7 @@ Any future second can meet a later write. A past one would hide the files from `
 
 | | Restores with the later records | Time of the resume |
 |---|---|---|
-| Today | 5 of 5 | 0.42 to 0.56 s |
+| Unchanged | 5 of 5 | 0.42 to 0.56 s |
 | With the wait | 0 of 5 | 1.27 to 1.76 s |
 
 The wait works, but was not built in. It would triple each resume that follows a stop at once, for a case that needs a backup, a launch and a kill within 2 s, and loses no confirmed record.
