@@ -1,6 +1,6 @@
 # An export whose output was not read displaced other audits
 
-**Found by:** a model tester.
+**Found by:** the model tester `resumes`.
 
 **Symptom:** Beside three `export - | less` on several machines, audits left out validators or exited with 2.
 

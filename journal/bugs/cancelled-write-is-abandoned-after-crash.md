@@ -1,6 +1,6 @@
 # A cancelled write was `abandoned_write` if its gateway then crashed
 
-- **Found by:** a model tester.
+- **Found by:** the model tester `requests`.
 - **Symptom:** The client left after 0.3 s, the gateway crashed before the commit, and the run failed. 0.3.0 passed.
 - **Cause:** Only the task that waited for the commit knew the attempt's end. The next process took the crash for the cause.
 - **Fix:** The end of an attempt before its commit is an event, with its cause. This also covers 504 and a held write.

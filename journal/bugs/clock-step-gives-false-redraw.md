@@ -1,6 +1,6 @@
 # A step of the wall clock gives a false `redraw`
 
-- **Found by:** a model tester.
+- **Found by:** the model tester `cashiers`.
 - **Symptom:** An app polled an overdue draw every 0.8 s, and saved an equal second draw. It got the finding if the clock stepped 10 s ahead between a poll and that draw.
 - **Cause:** The app's pauses are measured on the wall clock. Since a step [is no suspension](clock-step-hides-redraw.md) of the gateway, nothing subtracts it from a pause.
 - **Failed attempt:** The heartbeat recorded each difference of 0.75 s or more between the wall clock and the monotonic one, and a pause excluded the net forward step.

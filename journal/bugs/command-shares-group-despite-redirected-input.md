@@ -1,6 +1,6 @@
 # A script's `kill 0` interrupted `run`
 
-Found by a model tester, before a release. Under a terminal and with redirected input, a passing script that
+Found by the model tester `requests`, before a release. Under a terminal and with redirected input, a passing script that
 cleans up with `kill 0` gave exit code 143, and SIGTERM to `run` did not reach a wrapper script's children.
 
 **Cause.** The fix of [a hang](run-hangs-when-command-configures-terminal.md) kept the command in the process group of `run`

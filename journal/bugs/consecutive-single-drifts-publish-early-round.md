@@ -1,6 +1,6 @@
 # Two drifts that did not overlap made a timely draw late
 
-**Found by:** a model tester. It was a regression of [the early rounds](round-of-ended-drift-is-not-late.md).
+**Found by:** the model tester `rounds`. It was a regression of [the early rounds](round-of-ended-drift-is-not-late.md).
 
 **Symptom:** Operator 0 drifted ahead and was healed, and then operator 1 drifted. A draw that was saved 20 s ahead was `late`.
 

@@ -1,6 +1,6 @@
 # `force_draw` and `advance_round` waited for a paused gateway
 
-- **Found by:** a model tester.
+- **Found by:** the model tester `tclients`.
 - **Symptom:** While gateway 0 had SIGSTOP, both calls waited 60 s and got 504, although gateway 1 ran.
 - **Cause:** The supervisor sent them to the first ready gateway, and a stopped process keeps its last report.
 - **Rejected:** A repeat through the next gateway after a timeout. These requests have no idempotency key, so the first gateway could save a second one when it continues.

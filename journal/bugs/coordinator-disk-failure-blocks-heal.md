@@ -1,6 +1,6 @@
 # After a failure of the coordinator's disk, no fault could end
 
-**Found by:** a model tester.
+**Found by:** the model tester `restores`.
 
 **Symptom:** The disk failed while a wiped validator recovered. `heal` then failed on every machine with "no fault has
 ended", and draws stayed pending.

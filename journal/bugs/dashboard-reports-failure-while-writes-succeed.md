@@ -1,6 +1,6 @@
 # The dashboard said that writes fail while they were saved
 
-Found by a model tester, before a release. The status was `writes fail or wait` under `refuse_write` on one gateway of
+Found by the model tester `requests`, before a release. The status was `writes fail or wait` under `refuse_write` on one gateway of
 two, and under a `hold_write` of 1 ms. It was `live` under `refuse_write` with `kind = "*"`.
 
 **Cause.** The status ignored a fault's gateways, its delay and that pattern.

@@ -1,6 +1,6 @@
 # A receipt that waited for a paused machine hid a duplicate
 
-- **Found by:** a model tester.
+- **Found by:** the model tester `retries`.
 - **Symptom:** A retry timed out after 0.8 s, and the app saved its bet again. There was no finding, and nothing was unchecked.
 - **Cause:** The receipt counted as delivered before its [wait for the other machines](false-abandoned-write-after-lost-machine.md).
 - **Fix:** That wait now precedes the delivery. The other machines get a prepared answer, which a disconnect cancels. A lookup or a key conflict cannot be cancelled, so a disconnect during its wait counts as unchecked.

@@ -1,6 +1,6 @@
 # A refused bet got `bet_after_draw` if an equal bet was saved meanwhile
 
-- **Found by:** a model tester.
+- **Found by:** the model tester `requests`.
 - **Symptom:** A bet without an idempotency key was refused, an equal stake and the draw were saved, and the retry was reported. 0.3.0 passed.
 - **Cause:** The fix of [the equal late bet](equal-bet-after-draw-passes.md) took every saved equal bet for the retry.
 - **Fix:** A refusal ends only with a write under its idempotency key, or with a bet that would be late without it. The tester proposed to tell the two by `Retry-After`, but the second stake may follow it while the first still backs off.

@@ -1,6 +1,6 @@
 # An export after the restore of the only validator host passed without confirmed records
 
-**Found by:** a model tester.
+**Found by:** the model tester `restores`.
 
 **Symptom:** The validators' machine was replaced by an older backup while the gateway's machine ran. With the gateway down,
 `export` passed with 3 of 23 confirmed records. The network also saved no more writes.

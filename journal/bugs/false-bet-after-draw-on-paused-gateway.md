@@ -1,6 +1,6 @@
 # A bet in the socket of a paused gateway got `bet_after_draw`
 
-- **Found by:** a model tester.
+- **Found by:** the model tester `retries`.
 - **Symptom:** Seven or eight of eight bets that were sent 0.3 s before their draw were reported.
 - **Cause:** Another gateway's commit time was compared with the time at which this one read the bet.
 - **Fix:** With several gateways, `tcpi_last_data_recv` gives the arrival, also if the gateway has seen the draw before it reads the bet.

@@ -1,6 +1,6 @@
 # A forced outcome hid `bet_after_draw`
 
-**Found by:** a model tester. It was a regression of the time that `next_draw_round` leaves for a claim.
+**Found by:** the model tester `rounds`. It was a regression of the time that `next_draw_round` leaves for a claim.
 
 **Symptom:** With a period of 1 s, only 4 or 5 of 10 bets after a forced draw got the finding.
 

@@ -1,6 +1,6 @@
 # In format 1, draws that waited for the beacon made other writes fail
 
-**Found by:** a model tester. It was a regression of [the wait for a due round's entry](format-1-draw-on-public-round-is-not-late.md).
+**Found by:** the model tester `rounds`. It was a regression of [the wait for a due round's entry](format-1-draw-on-public-round-is-not-late.md).
 
 **Symptom:** During a stall of the beacon, 40 requests of 3.5 MB with an `allow_late` draw made a write of bets get 429.
 

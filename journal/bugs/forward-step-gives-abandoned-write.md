@@ -1,6 +1,6 @@
 # A forward step of the wall clock gives a false `abandoned_write`
 
-- **Found by:** a model tester. 0.3.0 has it too.
+- **Found by:** the model tester `referees`. 0.3.0 has it too.
 - **Symptom:** A receipt was lost, the clock stepped 5 s ahead, and the app sent `final=true` at once. It got the finding, although it could still have retried.
 - **Cause (inferred):** The time since the last attempt is measured on the wall clock.
 - **Open:** No fix was attempted, since subtracting the steps [failed for draws](clock-step-gives-false-redraw.md).

@@ -1,6 +1,6 @@
 # After a gateway's crash, a draw on a round that was never early was late
 
-**Found by:** a model tester. It was a regression of [the early rounds](round-of-ended-drift-is-not-late.md).
+**Found by:** the model tester `rounds`. It was a regression of [the early rounds](round-of-ended-drift-is-not-late.md).
 
 **Symptom:** A round that is due in a day had leaked. A gateway stopped between a timely draw's reading and its cutoff. Its successor
 flagged the draw, so a leader that held the first header chose the flag.

@@ -1,6 +1,6 @@
 # A write from a client that half-closed got no receipt
 
-**Found by** a model tester.
+**Found by** the model tester `outside`.
 
 **Symptom.** After `shutdown(SHUT_WR)`, as `nc -N` calls it, the record was saved and the client read EOF. Reads failed in the same way.
 
@@ -23,6 +23,6 @@ Its test modelled a proxy by a half-close alone, which that client sends too. It
 
 **Cost.** Seven system calls per disconnect. A late half-close delays one response by up to 0.8 s, and splits its status line over several segments.
 It still ends a stream, whose next event would count as delivered before a reset could arrive. The probes [miss some timeouts](proxy-hides-timeout.md), and were [not sent after
-`100 Continue`](expect-continue-hides-disconnect.md). The server reads 32 KiB ahead, since a model tester found that any pipelined request hid the FIN.
+`100 Continue`](expect-continue-hides-disconnect.md). The server reads 32 KiB ahead, since the model tester `retries` found that any pipelined request hid the FIN.
 
 **Tests.** `tests/regressions/test_half_close.py`, `response_waits_until_a_proxy_can_have_failed_to_forward_the_probes`.

@@ -1,6 +1,6 @@
 # `heal` missed a gateway that had not yet reported its supersession
 
-**Found by:** a model tester.
+**Found by:** the model tester `restores`.
 
 **Symptom:** A replaced machine superseded its replacement's gateway and was stopped. After an immediate `heal`, the gateway
 answered 503 until another `heal`.

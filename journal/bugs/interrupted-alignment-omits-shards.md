@@ -1,6 +1,6 @@
 # After an interrupted alignment, a copy's last records were only in the gateway's log
 
-**Found by:** a model tester.
+**Found by:** the model tester `resumes`.
 
 **Symptom:** The first `up` of a running copy was killed while it wrote the validators' shards. The next one wrote none, so a
 wipe of the gateway before the repair destroyed those records.

@@ -1,6 +1,6 @@
 # `submit --idempotency-key` sent smaller requests than the manual said
 
-**Found by:** a model tester.
+**Found by:** the model tester `retries`.
 
 **Symptom:** The manual named requests of 8 MiB, but they had 1 MiB. Under a `delay` of 100 ms, 40 MB took 27 s instead of
 3.3 s.

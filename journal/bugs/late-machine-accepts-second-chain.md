@@ -1,6 +1,6 @@
 # The last machine of a launch was no witness of the others
 
-**Found by:** a model tester.
+**Found by:** the model tester `restores`.
 
 **Symptom:** The validators' machine and gateway 0's were replaced by fresh copies while gateway 1's machine ran with the
 whole log. They started a second chain, and position 0 was confirmed twice.

@@ -1,6 +1,6 @@
 # Draws between two leaked rounds were late
 
-**Found by:** a model tester. It was a regression of [the early rounds](round-of-ended-drift-is-not-late.md).
+**Found by:** the model tester `rounds`. It was a regression of [the early rounds](round-of-ended-drift-is-not-late.md).
 
 **Symptom:** After 1,200 leaks, 60 rounds apart, timely draws on the rounds between them were `late`.
 

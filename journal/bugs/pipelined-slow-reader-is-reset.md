@@ -1,6 +1,6 @@
 # A slow reader that pipelined a request was reset
 
-**Found by:** a model tester.
+**Found by:** the model tester `reports`.
 
 **Symptom:** A local client sent a small request after that for a page of 210 kB, and read 200 B/s. It was reset after 120 s.
 Release 0.3.0 does the same.

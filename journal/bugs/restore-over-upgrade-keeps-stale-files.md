@@ -1,6 +1,6 @@
 # A backup from 0.3.0, restored over its upgraded directory, failed the audit
 
-**Found by:** a model tester.
+**Found by:** the model tester `restores`.
 
 **Symptom:** `audit` and `run` exited with 2 on the healthy network. With `data_shards = 1` and a wipe since the upgrade,
 `up` failed.

@@ -1,6 +1,6 @@
 # A stream skipped records after a restore of all machines
 
-- **Found by:** a model tester.
+- **Found by:** the model tester `tclients`.
 - **Symptom:** All machines were stopped, copied, resumed, stopped and restored. An open `follow_records` kept the undone records and skipped the new ones at their positions, without an error. A client that had read before got timeouts until the old height.
 - **Cause:** The SDKs detect a restore by the response's instance id, and only a single machine chose a new one.
 - **Rejected:** A new `instance_id`. The machines need it to reach each other before they can know that all are copies, and the clients' directory from `init` would get 421 for good, also after a harmless move.

@@ -1,6 +1,6 @@
 # A gateway that had lost its log left another writer's draw pending
 
-- **Found by:** a model tester. 0.3.0 has it too.
+- **Found by:** the model tester `records`. 0.3.0 has it too.
 - **How it showed:** Gateway 0 saved a draw during a beacon outage. Gateway 2 restarted after a rollback or without `chain.log`, and gateways 0 and 1 crashed.
   After the outage the draw stayed pending on validators and in exports, until a client read it from gateway 2.
 - **Cause:** The scan for stored rounds skips a block without a payload, because its fetch requests the rounds. Only gateways 0 and 1 fetch without a reader,

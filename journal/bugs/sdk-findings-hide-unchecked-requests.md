@@ -1,6 +1,6 @@
 # The SDKs hid unchecked requests
 
-- **Found by:** a model tester.
+- **Found by:** the model tester `apps`.
 - **Symptom:** With the gateway paused, `list_findings` returned no finding for a duplicate write.
 - **Cause:** All three SDKs dropped `unchecked_request_count`.
 - **Fix:** They fail if there is no finding and that count is not 0, as `wildgate findings` does.

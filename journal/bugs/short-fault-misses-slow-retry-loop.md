@@ -1,6 +1,6 @@
 # A short fault missed a slow retry loop
 
-- **Found by:** a model tester.
+- **Found by:** the model tester `retries`.
 - **Symptom:** Twelve refusals of one key, 0.15 s apart, gave no `retry_storm`.
 - **Cause:** The [fix for slow loops](slow-retry-loop-is-no-retry-storm.md) counted the repeats of each `Retry-After` separately.
 - **Fix:** Nine refusals without a pause are a storm if the admitted attempt follows without one too.

@@ -1,6 +1,6 @@
 # A stream that was read slowly was reset
 
-**Found by** a model tester.
+**Found by** the model tester `gateway`.
 
 **Symptom.** A client that read one event per second got ECONNRESET after 1,340 of 20,000 events.
 

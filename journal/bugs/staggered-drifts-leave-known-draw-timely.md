@@ -1,6 +1,6 @@
 # Only one operator listed an early round
 
-**Found by:** a model tester.
+**Found by:** the model tester `rounds`.
 
 **Symptom:** Two operators started to drift at different times, or a round leaked while two stalled. With the operator that had served
 the round stopped, 20 of 20 and 33 to 36 of 40 draws on it were not `late`.

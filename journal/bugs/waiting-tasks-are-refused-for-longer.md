@@ -1,6 +1,6 @@
 # Waiting tasks with one key exceeded a timeout of 5 s
 
-- **Found by:** a model tester.
+- **Found by:** the model tester `retries`.
 - **Symptom:** Under `app-suite`, 20 tasks started 0.6 s apart and obeyed `Retry-After`, which grew to 4 s. Five or six timed out.
 - **Cause:** The [fix for slow loops](slow-retry-loop-is-no-retry-storm.md) refused until a pause, and each new task prevented that pause.
 - **Fix:** Refusals beyond the window end after nine attempts, or with the first doubled `Retry-After`. The answers then decide: a loop has made at least two attempts in one period for its one answer, and a task one.
