@@ -100,5 +100,5 @@ One pass also logged the operands of each passed comparison, and each wait that 
 | Symptom | Cause | Change |
 |---|---|---|
 | A launch on a full disk passed | The test [did not reach its subject](bugs/failed-launch-prevents-move.md#the-test-of-the-upgrade-did-not-reach-its-subject). | It requires the upgrade's own error. |
-| The floor of `retain` moved after a gateway's fault, once | The size moved it, at 30.6 of 30 MiB. The set-up's writes had outrun the audit, which has the lowest priority, and a crashed gateway then fetched its 6 MiB. | The set-up keeps its padding until the floor is stable. |
+| The floor of `retain` moved after a gateway's fault, twice | The size moved it, at just over 30 MiB. Only one gateway had the payloads when the set-up removed its padding: one was down, and the third stores only what a client reads. The first guess was a slow audit, and waiting for it failed again. In the second failure, the third gateway's files were also a third larger than the others'; that is unexplained. | The set-up reads the log on the third gateway, and keeps its padding until the floor is stable. The largest size at a check fell from 28 or 29 MiB to at most 22. |
 | An event came 5.6 s after its receipt on a busy core, where 5 s are allowed, once | Processes of other runs were on the test's core, beside its own two busy loops. Other jobs of its group can be too. | The job has its group to itself. |

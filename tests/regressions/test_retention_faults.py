@@ -49,16 +49,18 @@ class FaultRun:
         write_padding(self.network, PADDING_BYTES)
         end_position = len(self.values_by_position)
         write_until(self.network, lambda: get_floor(self.network) > end_position, self.values_by_position, index)
-        # The writes can be ahead of the audit. Otherwise a node that catches up would fill the size without padding.
+        # Otherwise the gateways that fetch their payloads later would fill the size even without the padding.
         require_setup(wait_until(self.is_floor_stable, 180), "the floor keeps moving without writes")
         write_padding(self.network, 0)
         wait_for_removal_step(self.network)
         self.floor = get_floor(self.network)
 
     def is_floor_stable(self):
+        """Gateway 2 stores a payload only once a client has read it there."""
         floor = get_floor(self.network)
+        is_read = isinstance(read_records(self.network, floor, role="gateways", index=2), list)
         wait_for_removal_step(self.network)
-        return get_floor(self.network) == floor
+        return is_read and get_floor(self.network) == floor
 
     def has_all_records(self, **node):
         """A node may refuse a read or be behind, but must not state another floor or another record."""
