@@ -93,7 +93,7 @@ pub(crate) struct LogComparison {
 
 type TimedCommit = (Instant, Option<(Height, Digest)>);
 
-fn count_validators(settings: &Settings, machine: usize) -> usize {
+pub(crate) fn count_validators(settings: &Settings, machine: usize) -> usize {
     settings.placement.count_validators(machine, settings.scenario.get_node_count(Role::Validator))
 }
 
