@@ -170,7 +170,7 @@ So the order of work is:
 
 ## After the offloaded fsyncs and the cheaper checks
 
-0.5.0 (`32db6a31`) and `2b2aa102` ran in turn on a 32-core EPYC virtual machine without AVX-512. [The performance page](../docs/performance.md) has the method, the goals and all runs without timing lines.
+0.5.0 (`32db6a31`) and `2b2aa102` ran in turn on a 32-core EPYC virtual machine without AVX-512. [The performance page](../docs/performance.md) had the method, the goals and all runs without timing lines, which are in its version of `94c7774e`.
 This table is one run of each build for 60 s with seed 84. The two cases ran side by side, with three other networks on the same disk. The floor was not run again.
 
 | | One core, before | One core, after | 4 cores with readers, before | 4 cores with readers, after |
