@@ -57,10 +57,9 @@ def check_writes(log: FinalLog, header: Any, writes: list[Any]) -> list[SavedReq
             age_s = attempt["age_s"] + attempt["end"] - attempt["start"]
             detail = f"request {request_id} was refused as expired after {age_s} s"
             window_s = header.get("retry_window_s") or math.inf
-            # The 422 of an attempt beyond the window, which may be this one, also applies to those that it overtakes.
+            # The tombstone of an attempt beyond the window, which may be this one, refuses those that it overtakes.
             has_expired_retry = any(
-                is_expired(other) and other["age_s"] > window_s and other["start"] <= attempt["end"]
-                for other in attempts
+                other["age_s"] > window_s and other["start"] <= attempt["end"] for other in attempts
             )
             # Otherwise an attempt loses its key only after the margin.
             require(has_expired_retry or age_s > window_s + max(window_s / 4, 1), "refusals", detail)
@@ -77,7 +76,8 @@ def is_expired(attempt: Any) -> bool:
 
 def check_statuses(attempts: list[Any], *, is_saved: bool) -> None:
     # Such an attempt ends the retries, and says nothing about the earlier ones.
-    if any(map(is_expired, attempts)):
+    has_expired = any(map(is_expired, attempts))
+    if has_expired:
         attempts = [attempt for attempt in attempts if not is_expired(attempt)]
         if all(attempt["status"] in UNKNOWN_STATUSES + UNAVAILABLE_STATUSES for attempt in attempts):
             may_be_saved = any(attempt["status"] in UNKNOWN_STATUSES for attempt in attempts)
@@ -94,7 +94,8 @@ def check_statuses(attempts: list[Any], *, is_saved: bool) -> None:
     elif any(attempt["allow_late"] for attempt in attempts):
         # Only a concurrent duplicate, whose result was never unknown, may be refused for its round.
         late_statuses = {attempt["status"] for attempt in attempts if attempt["allow_late"]}
-        require(is_saved and 422 not in late_statuses and final_statuses <= {200, 422}, "draws", detail)
+        require(is_saved or has_expired, "draws", detail)
+        require(422 not in late_statuses and final_statuses <= {200, 422}, "draws", detail)
     elif is_saved:
         require(final_statuses <= {200} and statuses.difference(UNAVAILABLE_STATUSES), "refusals", detail)
     else:
